@@ -8,4 +8,6 @@ Found by a model tester. The only speaker's uplink stalled, and it reloaded for 
 
 **Test.** `TimelineTest.MarksAbsenceThatAnExtendedFrameCovers`.
 
+The tester's script now finds its three gaps, and still fails because the timeline ends after the stop (AUDIO-2).
+
 **Cost.** That of fix_11_extension_shortens_holes.md. If that segment also has a reduced frame rate, a handover gets a short false gap.

@@ -1,0 +1,13 @@
+# 2.18, AUDIO-2, 5.6 and 5.7: what 20,000 new seeds show
+
+Seeds 710000000 to 710019999 on 599f0a45, with the restored checker: 23 fail. No fix was tried for these; each kind has a workload in
+`tests/faults/known_issues/`, or the test of its README line.
+
+| Seeds | Symptom | Issue |
+|---|---|---|
+| 13 | A camera's frame is 251 to 310 ms late without a flag | 6.8, by its symptom |
+| 5 | A screen is frozen for up to 733 ms without a flag | 2.11, by its symptom |
+| 710013517, 710016327 | A room without a slot resumes after 10.1 and 3.6 s | 5.6, not traced |
+| 710011411 | A phone waits 5.8 s for a room's transcode | 5.7, not traced |
+| 710012060 | A segment of 792 ms has 166 ms of frames | AUDIO-2: by its form, the extended frame of FIX-1. The checker got no excuse for it. |
+| 710018243 | All nodes die as the first camera turns on, and the first 6 s have no marker | 2.18, not traced |
