@@ -4,12 +4,20 @@ Known from the project's own notes ([webhook_delivery.md](webhook_delivery.md)).
 
 **Cause.** The queue and its copies were only in memory.
 
-**Fix.** Each holder appends a queue whose first event has waited 1 s to its `QueueLog`. After a restart it offers that queue as a copy of term zero, so any state in memory wins.
+**Fix.** Each holder appends to its `QueueLog` the call's open stays and recordings, and a queue whose first event has waited 1 s. After a restart, the owner appends
+those events, and a `left` and an `ended` for what was open ([FIX-25](fix_25_outdated_webhook_queue.md)). A hole in the file, and a queue that is dropped after 24 hours, give `events.lost`.
 
-**Test.** `WebhookTest.QueueOutlastsCrashOfAllNodesAndIsDeliveredOnce`; it fails without the fix.
+| Rejected | Why |
+|---|---|
+| Continue the stored session | After an ordinary crash, the returning node's stale session would absorb a new meeting, which would get no `call.started`. |
+| Always send the stored stays' ends, since their IDs are the same | After an ordinary crash, a delivered `left` would be repeated with another reason. Holders now note each log that was delivered to its end. |
+| Take a surviving holder for proof that the log was continued | A rolling restart during one node's absence destroys that proof. |
 
-**Cost.** While the receiver is down, up to two syncs a second and 128 MB on a node. A node that crashed meanwhile can repeat delivered events after its return.
+**Tests.** `WebhookTest.QueueOutlastsCrashOfAllNodesAndIsDeliveredOnce`, which now also expects the end of its last stay, `StayThatSpansACrashOfAllNodesEndsBeforeItsResume`, the former expected failure, and
+`CallEventLogTest.DiscardedQueueOfAnEndedCallIsAnnouncedWithItsTotalCount`. `WebhookRecoveryTest.ReturningNodeEndsNoStayThatASuccessorHasContinued` guards against the rejected options.
+On real processes, all open stays of 30 calls ended after SIGKILL, and after SIGTERM, of all five nodes.
 
-**Open.** Open stays get no `left` after such a crash (expected failure: `KnownIssueTest.StayThatSpansACrashOfAllNodesEnds`). Storing the members too was rejected: after an ordinary crash,
-the returning node's stale session would absorb a new meeting, which would get no `call.started`. A queue whose nodes return after the call has new events is dropped, since it would arrive out of order.
-The limits of 20,000 events and 24 hours, and the 0.1 s before the first copy, are unchanged.
+**Cost.** Up to two syncs a second on a node whose calls have events, and up to 128 MB while the receiver is down. A receiver that is gone keeps up to 10,000 ended calls in a node's memory.
+
+**Open.** If the three disks are lost too, no node knows that the call existed (expected failure: `KnownIssueTest.StayThatSpansTheLossOfAllNodesWithTheirDisksEnds`). The same holds for about 1 s before
+the three crashes, and for 0.1 s before the first copy, which `call.recovered` marks. Closing those windows would make each event wait for three syncs, and each join for its copies.

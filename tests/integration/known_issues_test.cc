@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "cluster/membership/rendezvous_hash.h"
 #include "testing/known_issue.h"
 #include "tests/integration/api_test_support.h"
 #include "tests/integration/sip_room_test_support.h"
@@ -14,8 +13,6 @@ namespace json = boost::json;
 
 class KnownIssueTest : public ApiTest {
  protected:
-  using ApiTest::ApiTest;
-
   ScriptedRoom& AddRoom() { return rooms_.emplace_back(world_, cluster_, CreateSdp()); }
 
   bool HasEvent(std::string_view type, std::string_view identity) const {
@@ -27,49 +24,13 @@ class KnownIssueTest : public ApiTest {
   std::deque<ScriptedRoom> rooms_;
 };
 
-TEST_F(KnownIssueTest, StayThatSpansACrashOfAllNodesEnds) {
+TEST_F(KnownIssueTest, StayThatSpansTheLossOfAllNodesWithTheirDisksEnds) {
   Join("alice", 0);
   world_.RunFor(2s);
-  RestartAllNodes(EventDisk::kKept);
+  RestartAllNodes(EventDisk::kEmpty);
   world_.RunFor(70s);
   ASSERT_TRUE(HasEvent("participant.joined", "alice"));
   ExpectKnownIssue("1.6", HasEvent("participant.left", "alice"));
-}
-
-class LargeClusterKnownIssueTest : public KnownIssueTest {
- protected:
-  static constexpr int kLargeNodeCount = 9;
-
-  LargeClusterKnownIssueTest()
-      : KnownIssueTest(/*seed=*/1, /*encoder_slots=*/24, WorkloadCluster().burn_ns_per_pixel,
-                       kLargeNodeCount) {}
-};
-
-TEST_F(LargeClusterKnownIssueTest, OutdatedWebhookQueueReplacesNoNewerOne) {
-  std::vector<NodeRecord> nodes(kLargeNodeCount);
-  for (int index = 0; index < kLargeNodeCount; ++index) nodes[index].identity.id = NodeId(index);
-  const std::vector<const NodeRecord*> ranking = RankNodesByHash(nodes, "call");
-  const auto get_index = [&](int rank) { return static_cast<int>(ToInteger(ranking[rank]->identity.id)); };
-  get_receiver_status_ = [] { return 503; };
-  const auto add_stay = [&](const std::string& identity) {
-    Join(identity, get_index(kLargeNodeCount - 1)).SendMessage(R"({"type": "leave"})");
-    world_.RunFor(10s);
-  };
-  add_stay("alice");
-  cluster_.KillNode(get_index(0));
-  world_.RunFor(2s);
-  add_stay("bob");
-  for (const int rank : {1, 2, 3}) cluster_.KillNode(get_index(rank));
-  world_.RunFor(2s);
-  for (const int rank : {0, 1, 2, 3}) {
-    ASSERT_TRUE(cluster_.RestartNode(get_index(rank), EventDisk::kKept));
-    if (rank == 0) world_.RunFor(5s);
-  }
-  world_.RunFor(5s);
-  get_receiver_status_ = [] { return 200; };
-  world_.RunFor(75s);
-  ASSERT_TRUE(HasEvent("participant.left", "alice"));
-  ExpectKnownIssue("FIX-25", HasEvent("participant.left", "bob"));
 }
 
 TEST_F(KnownIssueTest, SpeakerOrderSurvivesACrashOfAllNodes) {

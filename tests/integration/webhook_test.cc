@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "cluster/membership/membership_keys.h"
+#include "cluster/membership/rendezvous_hash.h"
 #include "gateway/webhook/webhook_sender.h"
 #include "testing/simulated_io/seed_count_test_support.h"
 #include "tests/integration/api_test_support.h"
@@ -87,7 +88,114 @@ TEST_F(WebhookTest, QueueOutlastsCrashOfAllNodesAndIsDeliveredOnce) {
   world_.RunFor(10s);
   EXPECT_THAT(DescribeEvents(events_),
               ElementsAre("call.started", "participant.joined alice", "participant.left alice left",
-                          "call.ended empty", "call.started", "participant.joined bob"));
+                          "call.ended empty", "call.started", "participant.joined bob", "call.recovered",
+                          "participant.left bob timeout", "call.ended empty"));
+  EXPECT_EQ(repeated_event_count_, 0);
+}
+
+TEST_F(WebhookTest, StayThatSpansACrashOfAllNodesEndsBeforeItsResume) {
+  ScriptedParticipant& alice = Join("alice", 0);
+  world_.RunFor(2s);
+  RestartAllNodes(EventDisk::kKept);
+  alice.Connect(1);
+  world_.RunFor(70s);
+  EXPECT_THAT(DescribeEvents(events_),
+              ElementsAre("call.started", "participant.joined alice", "call.recovered",
+                          "participant.left alice timeout", "call.ended empty", "call.started",
+                          "participant.joined alice"));
+}
+
+TEST_F(WebhookTest, RecoveredQueueOutlastsASecondCrashOfAllNodes) {
+  get_receiver_status_ = [] { return 503; };
+  Join("alice", 0);
+  for (const TimeDelta uptime : {2000ms, 300ms, 3000ms}) {
+    world_.RunFor(uptime);
+    RestartAllNodes(EventDisk::kKept);
+  }
+  get_receiver_status_ = [] { return 200; };
+  world_.RunFor(10s);
+  EXPECT_THAT(DescribeEvents(events_),
+              ElementsAre("call.started", "participant.joined alice", "call.recovered",
+                          "participant.left alice timeout", "call.ended empty"));
+}
+
+// Nodes are named by their rank for "call". Participants use the last one.
+class WebhookRecoveryTest : public ApiTest {
+ protected:
+  static constexpr int kLargeNodeCount = 9;
+
+  WebhookRecoveryTest()
+      : ApiTest(/*seed=*/1, /*encoder_slots=*/24, WorkloadCluster().burn_ns_per_pixel, kLargeNodeCount) {
+    std::vector<NodeRecord> nodes(kLargeNodeCount);
+    for (int index = 0; index < kLargeNodeCount; ++index) nodes[index].identity.id = NodeId(index);
+    for (const NodeRecord* node : RankNodesByHash(nodes, "call"))
+      node_indexes_.push_back(static_cast<int>(ToInteger(node->identity.id)));
+  }
+
+  void AddStay(const std::string& identity) {
+    Join(identity, node_indexes_.back()).SendMessage(R"({"type": "leave"})");
+    world_.RunFor(10s);
+  }
+  void KillNodes(std::initializer_list<int> ranks) {
+    for (const int rank : ranks) cluster_.KillNode(node_indexes_[rank]);
+    world_.RunFor(2s);
+  }
+  void RestartNodes(std::initializer_list<int> ranks, EventDisk disk = EventDisk::kKept) {
+    for (const int rank : ranks) ASSERT_TRUE(cluster_.RestartNode(node_indexes_[rank], disk));
+    world_.RunFor(5s);
+  }
+
+  std::vector<int> node_indexes_;
+};
+
+TEST_F(WebhookRecoveryTest, OutdatedQueueReplacesNoNewerOne) {
+  get_receiver_status_ = [] { return 503; };
+  AddStay("alice");
+  KillNodes({0});
+  AddStay("bob");
+  KillNodes({1, 2, 3});
+  RestartNodes({0});
+  RestartNodes({1, 2, 3});
+  get_receiver_status_ = [] { return 200; };
+  world_.RunFor(75s);
+  EXPECT_THAT(DescribeEvents(events_),
+              ElementsAre("call.started", "participant.joined alice", "participant.left alice left",
+                          "call.ended empty", "call.started", "participant.joined bob",
+                          "participant.left bob left", "call.ended empty"));
+  EXPECT_EQ(repeated_event_count_, 0);
+}
+
+TEST_F(WebhookRecoveryTest, QueueThatReturnsDuringAMeetingFollowsIt) {
+  get_receiver_status_ = [] { return 503; };
+  AddStay("alice");
+  KillNodes({0, 1, 2});
+  get_receiver_status_ = [] { return 200; };
+  ScriptedParticipant& bob = Join("bob", node_indexes_.back());
+  RestartNodes({0, 1}, EventDisk::kEmpty);
+  RestartNodes({2});
+  bob.SendMessage(R"({"type": "leave"})");
+  world_.RunFor(10s);
+  EXPECT_THAT(DescribeEvents(events_),
+              ElementsAre("call.started", "participant.joined bob", "participant.left bob left",
+                          "call.ended empty", "call.started", "participant.joined alice",
+                          "participant.left alice left", "call.ended empty"));
+}
+
+TEST_F(WebhookRecoveryTest, ReturningNodeEndsNoStayThatASuccessorHasContinued) {
+  ScriptedParticipant& alice = Join("alice", node_indexes_.back());
+  world_.RunFor(2s);
+  KillNodes({0, 1});
+  RestartNodes({1});
+  alice.SendMessage(R"({"type": "leave"})");
+  world_.RunFor(10s);
+  // Only their disks then tell that the stay was delivered.
+  KillNodes({1, 2, 3, 4});
+  RestartNodes({1, 2, 3, 4});
+  RestartNodes({0});
+  world_.RunFor(70s);
+  EXPECT_THAT(DescribeEvents(events_),
+              ElementsAre("call.started", "participant.joined alice", "call.recovered",
+                          "participant.left alice left", "call.ended empty"));
   EXPECT_EQ(repeated_event_count_, 0);
 }
 

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <boost/json/parse.hpp>
 #include <boost/json/serialize.hpp>
 
 #include "gateway/api/upload_json.h"
@@ -13,6 +14,8 @@ namespace json = boost::json;
 
 // A replaced connection may be that of a participant who has resumed on an edge that has yet to report.
 constexpr TimeDelta kReplacementDelay = 3s;
+// The events from a `replaced` on wait at most this long for the report of the replaced connection's edge.
+constexpr TimeDelta kReplacementConfirmationTimeout = 1s;
 constexpr size_t kMaxDepartedCount = 1000;
 constexpr size_t kMaxRecordingCount = 32;
 
@@ -20,7 +23,22 @@ std::string FormatEventId(uint64_t number, std::string_view suffix) {
   return fmt::format("{:016x}-{}", number, suffix);
 }
 
+json::value ParseEvent(const WebhookEvent& event) {
+  json::parse_options options;
+  options.allow_invalid_utf8 = true;
+  return json::parse(event.text, {}, options);
+}
+
+std::string ParseEventId(const WebhookEvent& event) {
+  return std::string(ParseEvent(event).at("id").as_string());
+}
+
 }  // namespace
+
+bool CallEventState::NeedsEndEvents() const {
+  return session_id != 0 ||
+         std::ranges::any_of(has_stopped_by_recording, [](const auto& entry) { return !entry.second; });
+}
 
 CallEventLog::CallEventLog(CallId call_id, CallEventState state, Scheduler& scheduler, Counters& counters,
                            std::function<size_t()> get_capacity)
@@ -30,6 +48,10 @@ CallEventLog::CallEventLog(CallId call_id, CallEventState state, Scheduler& sche
       counters_(counters),
       get_capacity_(std::move(get_capacity)) {
   ++state_.version.first;
+  if (!state_.log_id) {
+    state_.log_id = scheduler_.GetWallTime();
+    state_.is_uncommitted = true;
+  }
   RestartTimeouts();
 }
 
@@ -62,6 +84,7 @@ void CallEventLog::ApplyReport(std::span<const Participant> participants,
     AddParticipant(participant);
   }
   for (const auto& [participant, reason, time, is_unadmitted] : departures) {
+    ConfirmReplacement(participant, reason);
     // A stay can be shorter than the time to the next report that a controller answers.
     if (reason == DepartureReason::kLeft && !participant.is_dialling) AddParticipant(participant);
     const auto member = state_.members.find(participant.id);
@@ -92,8 +115,71 @@ void CallEventLog::RemovePredecessor(const Participant& participant, std::span<c
   if (predecessor == state_.members.end()) return;
   const auto departure = std::ranges::find(departures, predecessor->first,
                                            [](const Departure& entry) { return entry.participant.id; });
-  RemoveParticipant(predecessor->first,
-                    departure != departures.end() ? departure->reason : DepartureReason::kReplaced);
+  if (departure != departures.end()) return RemoveParticipant(predecessor->first, departure->reason);
+  const CallEventState::UnconfirmedReplacement replacement{predecessor->first,
+                                                           predecessor->second.generation};
+  RemoveParticipant(predecessor->first, DepartureReason::kReplaced);
+  if (state_.lost_count == 0) state_.unconfirmed_replacements[state_.next_sequence - 1] = replacement;
+}
+
+void CallEventLog::ConfirmReplacement(const Participant& participant, DepartureReason reason) {
+  state_.version.second += std::erase_if(state_.unconfirmed_replacements, [&](const auto& entry) {
+    const auto& [sequence, replacement] = entry;
+    if (replacement.participant_id != participant.id || replacement.generation > participant.generation)
+      return false;
+    if (reason == DepartureReason::kLeft) {
+      json::value event = ParseEvent(state_.pending_events.at(sequence - state_.GetFirstPendingSequence()));
+      event.at("reason") = GetName(reason);
+      state_.corrected_texts[sequence] = json::serialize(event);
+    }
+    return true;
+  });
+}
+
+void CallEventLog::ExpireReplacements() {
+  state_.version.second += std::erase_if(state_.unconfirmed_replacements, [this](const auto& entry) {
+    const WebhookEvent& event = state_.pending_events.at(entry.first - state_.GetFirstPendingSequence());
+    return std::chrono::abs(scheduler_.GetWallTime() - event.time) >= kReplacementConfirmationTimeout;
+  });
+}
+
+std::vector<WebhookEvent> CallEventLog::ListEvents(uint64_t end_sequence) const {
+  std::vector<WebhookEvent> events;
+  for (const WebhookEvent& event : state_.pending_events) {
+    if (event.sequence >= end_sequence) break;
+    events.push_back(event);
+    if (const auto text = state_.corrected_texts.find(event.sequence); text != state_.corrected_texts.end())
+      events.back().text = text->second;
+  }
+  return events;
+}
+
+void CallEventLog::MarkCommitted() {
+  if (std::exchange(state_.is_uncommitted, false)) ++state_.version.second;
+}
+
+void CallEventLog::AppendRecoveredState(CallEventState recovered) {
+  RONDE_CHECK(state_.session_id == 0);
+  CallEventLog ended_log(call_id_, std::move(recovered), scheduler_, counters_,
+                         [] { return std::numeric_limits<size_t>::max(); });
+  ended_log.ReportLostEvents();
+  const uint64_t session_id = ended_log.state_.session_id;
+  if (session_id != 0) ended_log.AddEvent(FormatEventId(session_id, "recovered"), "call.recovered", {});
+  for (const auto& [participant_id, expiry] : std::map(ended_log.expiries_))
+    ended_log.RemoveParticipant(participant_id, expiry.reason);
+  if (session_id != 0) ended_log.EndSession("empty");
+
+  ++state_.version.second;
+  for (const auto& [id, has_stopped] : ended_log.state_.has_stopped_by_recording)
+    state_.has_stopped_by_recording[id] |= has_stopped;
+  std::set<std::string> pending_ids;
+  for (const WebhookEvent& event : state_.pending_events) pending_ids.insert(ParseEventId(event));
+  for (WebhookEvent& event : ended_log.ListEvents(ended_log.state_.next_sequence)) {
+    if (!pending_ids.empty() && pending_ids.contains(ParseEventId(event))) continue;
+    event.sequence = state_.next_sequence++;
+    event.time = scheduler_.GetWallTime();
+    state_.pending_events.push_back(std::move(event));
+  }
 }
 
 void CallEventLog::AddParticipant(const Participant& participant) {
@@ -250,22 +336,27 @@ void CallEventLog::AcknowledgeEvents(uint64_t end_sequence) {
   ++state_.version.second;
   std::erase_if(state_.pending_events,
                 [&](const WebhookEvent& event) { return event.sequence < end_sequence; });
+  state_.corrected_texts.erase(state_.corrected_texts.begin(),
+                               state_.corrected_texts.lower_bound(end_sequence));
   ReportLostEvents();
 }
 
 void CallEventLog::ReportLostEvents() {
   if (state_.lost_count == 0 || state_.pending_events.size() >= get_capacity_()) return;
   AppendEvent(FormatEventId(scheduler_.GenerateRandom(), "lost"), "events.lost",
-              {{"lost_count", std::exchange(state_.lost_count, 0)}});
+              {{"lost_count", state_.lost_count}});
+  state_.pending_events.back().lost_count = std::exchange(state_.lost_count, 0);
 }
 
-void CallEventLog::DiscardEvents() {
-  counters_.GetCounter("webhook_events_lost") += state_.pending_events.size();
-  state_.lost_count += state_.pending_events.size();
-  state_.pending_events.clear();
+void CallEventLog::DiscardEvents(bool must_announce) {
+  for (const WebhookEvent& event : std::exchange(state_.pending_events, {})) {
+    state_.lost_count += std::max<uint64_t>(event.lost_count, 1);
+    if (event.lost_count == 0) counters_.Increment("webhook_events_lost");
+  }
+  state_.unconfirmed_replacements.clear();
+  state_.corrected_texts.clear();
   ++state_.version.second;
-  // Otherwise a receiver that is gone for good would keep every call in memory.
-  if (!IsFinished()) ReportLostEvents();
+  if (must_announce || !IsFinished()) ReportLostEvents();
 }
 
 CallEventState CallEventLog::CopyStateFrom(size_t first_index) {
@@ -277,9 +368,6 @@ CallEventState CallEventLog::CopyStateFrom(size_t first_index) {
   return copy;
 }
 
-bool CallEventLog::IsFinished() const {
-  return state_.session_id == 0 && state_.pending_events.empty() &&
-         std::ranges::all_of(state_.has_stopped_by_recording, [](const auto& entry) { return entry.second; });
-}
+bool CallEventLog::IsFinished() const { return state_.pending_events.empty() && !state_.NeedsEndEvents(); }
 
 }  // namespace ronde

@@ -21,9 +21,21 @@ inline constexpr TimeDelta kMaxEventAge = 24h;
 struct WebhookEvent {
   uint64_t sequence = 0;
   WallTime time;
-  std::string text;  // A JSON object.
+  std::string text;         // A JSON object.
+  uint64_t lost_count = 0;  // Of an `events.lost`.
 
-  RONDE_SERIALIZE(sequence, time, text)
+  RONDE_SERIALIZE(sequence, time, text, lost_count)
+};
+
+// Names a CallEventState among all that its call has had.
+struct EventLogVersion {
+  WallTime log_id;
+  std::pair<uint64_t, uint64_t> version;
+
+  bool Includes(const EventLogVersion& other) const {
+    return log_id == other.log_id && version >= other.version;
+  }
+  RONDE_SERIALIZE(log_id, version)
 };
 
 // What the receiver has been told about one call, or will be. This is the state that is replicated.
@@ -38,6 +50,14 @@ struct CallEventState {
     bool is_replaced = false;
 
     RONDE_SERIALIZE(join_event_id, generation, identity, name, join_time, is_replaced)
+  };
+
+  // A `participant.left` with the reason `replaced`, whose edge may yet report a leave.
+  struct UnconfirmedReplacement {
+    ParticipantId participant_id{};
+    uint32_t generation = 0;
+
+    RONDE_SERIALIZE(participant_id, generation)
   };
 
   // The number of takeovers, and of changes. The higher pair is the newer state.
@@ -56,10 +76,31 @@ struct CallEventState {
   uint64_t following_event_count = 0;
   // The first join of the current session. Absent in a state of release 0.2.0.
   std::optional<WallTime> session_start_time;
+  // When an owner started without a state. Its successors keep the value. Absent in a state of release 0.2.0.
+  std::optional<WallTime> log_id;
+  // The backups may lack `log_id`, so a successor may report the same stays in another log.
+  bool is_uncommitted = false;
+  // Both are by the sequence number of a pending event. `pending_events` is append-only, for its updates.
+  std::map<uint64_t, UnconfirmedReplacement> unconfirmed_replacements;
+  std::map<uint64_t, std::string> corrected_texts;
+  // Of a response to FetchEventsRequest: the state is from the sender's QueueLog, or empty without `log_id`.
+  bool is_recovered = false;
+  // Of any such response: see QueueLog.
+  std::vector<EventLogVersion> delivered_versions;
+
+  EventLogVersion GetLogVersion() const { return {log_id.value_or(WallTime()), version}; }
+  uint64_t GetFirstPendingSequence() const { return next_sequence - pending_events.size(); }
+  // Returns the sequence number before which no event's text can change any more.
+  uint64_t GetFinalSequence() const {
+    return unconfirmed_replacements.empty() ? next_sequence : unconfirmed_replacements.begin()->first;
+  }
+  // True if the end of a session or of a recording has yet to be announced.
+  bool NeedsEndEvents() const;
 
   RONDE_SERIALIZE(version, owner, session_id, members, departed_generations, has_stopped_by_recording,
                   pending_events, next_sequence, lost_count, preceding_event_count, following_event_count,
-                  session_start_time)
+                  session_start_time, log_id, is_uncommitted, unconfirmed_replacements, corrected_texts,
+                  is_recovered, delivered_versions)
 };
 
 // Turns the edges' reports about one call into events. A successor continues from the state, and derives the
@@ -90,8 +131,17 @@ class CallEventLog {
   void RestartTimeouts();
   // Removes the events before `end_sequence`.
   void AcknowledgeEvents(uint64_t end_sequence);
-  // Counts every pending event as lost.
-  void DiscardEvents();
+  // Counts every pending event as lost. Unless `must_announce`, a finished call gets no `events.lost`.
+  void DiscardEvents(bool must_announce);
+  // Call once the backups have an event of this log.
+  void MarkCommitted();
+  // Appends the events of another log that all its holders have lost, and the end of its stays and session.
+  // There must be no session, which those would seem to end.
+  void AppendRecoveredState(CallEventState recovered);
+  // Takes the reason `replaced` for true where the edge has not reported in time.
+  void ExpireReplacements();
+  // Returns the pending events before `end_sequence`, with their corrections.
+  std::vector<WebhookEvent> ListEvents(uint64_t end_sequence) const;
 
   const CallEventState& GetState() const { return state_; }
   // Returns the state without its first `first_index` pending events. Its cost does not depend on those.
@@ -110,6 +160,7 @@ class CallEventLog {
   bool HasDeparted(const Participant& participant) const;
   // Removes the earlier session of a new participant's identity, so that its "left" precedes the "joined".
   void RemovePredecessor(const Participant& participant, std::span<const Departure> departures);
+  void ConfirmReplacement(const Participant& participant, DepartureReason reason);
   void AddParticipant(const Participant& participant);
   void RemoveParticipant(ParticipantId participant_id, DepartureReason reason);
   void EndSession(std::string_view reason);

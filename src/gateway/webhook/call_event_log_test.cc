@@ -5,7 +5,6 @@
 #include <boost/json/parse.hpp>
 
 #include "base/serialization.h"
-#include "testing/known_issue.h"
 #include "testing/simulated_io/simulated_world.h"
 
 namespace ronde {
@@ -96,10 +95,21 @@ TEST_F(CallEventLogTest, LeaveKeepsItsReasonIfAnotherEdgeReportsTheRejoinFirst) 
   Participant second = CreateParticipant(2);
   second.identity = "1";
   log_.ApplyReport({{second}}, {});
+  EXPECT_EQ(log_.GetState().GetFinalSequence(), 2);
   log_.ApplyReport({}, {{{CreateParticipant(1), DepartureReason::kLeft}}});
   ASSERT_THAT(ListPendingTypes(), ElementsAre("participant.left", "participant.joined"));
-  ExpectKnownIssue("FIX-22",
-                   boost::json::parse(log_.GetState().pending_events[0].text).at("reason") == "left");
+  EXPECT_EQ(log_.GetState().GetFinalSequence(), 4);
+  EXPECT_EQ(boost::json::parse(log_.ListEvents(4).at(0).text).at("reason"), "left");
+}
+
+TEST_F(CallEventLogTest, DiscardedQueueOfAnEndedCallIsAnnouncedWithItsTotalCount) {
+  log_.ApplyReport({{CreateParticipant(1)}}, {});
+  log_.AcknowledgeEvents(1);
+  log_.ApplyReport({}, {{{CreateParticipant(1), DepartureReason::kCallEnded}}});
+  for (int day_index = 0; day_index < 2; ++day_index) log_.DiscardEvents(/*must_announce=*/true);
+  ASSERT_THAT(ListPendingTypes(), ElementsAre("events.lost"));
+  EXPECT_EQ(boost::json::parse(log_.GetState().pending_events[0].text).at("lost_count"), 3);
+  EXPECT_EQ(counters_.GetCounter("webhook_events_lost"), 3);
 }
 
 }  // namespace

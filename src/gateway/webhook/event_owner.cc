@@ -24,6 +24,8 @@ constexpr size_t kMaxEventsPerCall = 20'000;
 // Beyond the first, each call of the node is limited to the second.
 constexpr size_t kMaxEventsPerNode = 100'000;
 constexpr size_t kMinEventsPerCall = 10;
+// A receiver that is gone for good keeps at most this many ended calls in memory, for their `events.lost`.
+constexpr size_t kMaxRetainedCallCount = 10'000;
 constexpr TimeDelta kMinRetryDelay = 1s;
 constexpr TimeDelta kMaxRetryDelay = 1min;
 
@@ -44,22 +46,20 @@ void EventOwner::HandleMembershipChange() {
       peers_, [&](const auto& entry) { return !membership.IsLive({entry.first, entry.second.incarnation}); });
   for (auto& [node_id, peer] : peers_) peer.is_backup = false;
   const std::vector<const NodeRecord*> nodes = RankNodesByHash(membership.GetSchedulableNodes(), call_id_);
-  for (size_t rank = 1; rank < nodes.size() && rank <= kFetchCount; ++rank)
-    GetPeer(*nodes[rank]).is_backup = rank <= kBackupCount;
+  for (size_t rank = 0; rank < nodes.size() && rank <= kFetchCount; ++rank)
+    GetPeer(*nodes[rank]).is_backup = rank > 0 && rank <= kBackupCount;
 }
 
-void EventOwner::AddCopyHolder(NodeId node_id) {
-  if (const NodeRecord* node = context_.membership.FindNode(node_id)) GetPeer(*node).may_hold_copy = true;
+void EventOwner::AddCopyHolder(NodeId node_id, bool is_recovered) {
+  const NodeRecord* node = context_.membership.FindNode(node_id);
+  if (node == nullptr) return;
+  Peer& peer = GetPeer(*node);
+  (is_recovered ? peer.may_hold_recovered_copy : peer.may_hold_copy) = true;
 }
 
-void EventOwner::AddCopy(CallEventState state) {
-  if (!log_ && (!fetched_state_ || fetched_state_->version < state.version))
-    fetched_state_ = std::move(state);
-}
-
-std::span<const WebhookEvent> EventOwner::GetPendingEvents() const {
-  if (log_) return log_->GetState().pending_events;
-  return fetched_state_ ? fetched_state_->pending_events : std::span<const WebhookEvent>();
+const CallEventState* EventOwner::FindState() const {
+  if (log_) return &log_->GetState();
+  return fetched_state_ ? &*fetched_state_ : nullptr;
 }
 
 void EventOwner::HandleReport(const EdgeReport& report, const CallSettings& settings) {
@@ -89,9 +89,9 @@ void EventOwner::HandleUpload(const RecordingId& recording_id, const UploadedCop
 }
 
 uint64_t EventOwner::GetCommittedSequence() const {
-  uint64_t end_sequence = log_->GetState().next_sequence;
+  uint64_t end_sequence = log_->GetState().GetFinalSequence();
   for (const auto& [node_id, peer] : peers_) {
-    if (peer.is_backup) end_sequence = std::min(end_sequence, peer.end_sequence);
+    if (peer.is_backup) end_sequence = std::min(end_sequence, peer.final_sequence);
   }
   return end_sequence;
 }
@@ -128,13 +128,17 @@ bool EventOwner::Advance() {
     ReadSettings();
     log_->ExpireParticipants();
   }
+  log_->ExpireReplacements();
+  if (GetCommittedSequence() > 0) log_->MarkCommitted();
+  AdvanceRecovery();
   ReadRecordings();
   AnnounceUploads();
   const bool is_finished = log_->IsFinished() && !is_reading_recordings_ && !needs_recording_read_;
   ReplicateState(is_finished);
   DeliverEvents();
-  return !is_finished ||
-         std::ranges::any_of(peers_, [](const auto& entry) { return entry.second.may_hold_copy; });
+  return !is_finished || std::ranges::any_of(peers_, [](const auto& entry) {
+    return entry.second.may_hold_copy || entry.second.may_hold_recovered_copy;
+  });
 }
 
 bool EventOwner::IsDue(const Peer& peer) const {
@@ -156,20 +160,33 @@ void EventOwner::CallPeer(NodeId node_id, const Request& request, const Callback
                           }));
 }
 
+void EventOwner::FetchPage(NodeId node_id, bool is_recovered) {
+  const auto on_fetched = [this](Peer& source, std::optional<CallEventState> state) {
+    if (state) {
+      auto whole_state = source.fetched_pages.AddPage(*std::move(state));
+      if (!whole_state || !*whole_state) return;
+      state = *std::move(whole_state);
+    }
+    source.is_fetched = true;
+    if (!state) return;
+    std::ranges::move(std::exchange(state->delivered_versions, {}), std::back_inserter(delivered_versions_));
+    if (state->is_recovered) {
+      source.may_hold_recovered_copy = state->log_id.has_value();
+      const EventLogVersion log_version = state->GetLogVersion();
+      if (state->log_id) source.recovered_copy = RecoveredCopy{std::move(state), {call_id_, log_version}};
+      return;
+    }
+    source.may_hold_copy = true;
+    if (!fetched_state_ || fetched_state_->version < state->version) fetched_state_ = std::move(state);
+  };
+  CallPeer(node_id,
+           FetchEventsRequest{call_id_, peers_.at(node_id).fetched_pages.GetEventCount(), is_recovered},
+           on_fetched);
+}
+
 void EventOwner::FetchCopies() {
   for (const auto& [node_id, peer] : peers_) {
-    if (peer.is_fetched || !IsDue(peer)) continue;
-    CallPeer(node_id, FetchEventsRequest{call_id_, peer.fetched_pages.GetEventCount()},
-             [this](Peer& source, std::optional<CallEventState> state) {
-               if (state) {
-                 auto whole_state = source.fetched_pages.AddPage(*std::move(state));
-                 if (!whole_state || !*whole_state) return;
-                 state = *std::move(whole_state);
-               }
-               source.is_fetched = true;
-               source.may_hold_copy = state.has_value();
-               if (state) AddCopy(*std::move(state));
-             });
+    if (!peer.is_fetched && IsDue(peer)) FetchPage(node_id, /*is_recovered=*/false);
   }
   if (!std::ranges::all_of(peers_, [](const auto& entry) { return entry.second.is_fetched; })) return;
   CallEventState state = std::exchange(fetched_state_, {}).value_or(CallEventState());
@@ -178,6 +195,7 @@ void EventOwner::FetchCopies() {
     return context_.pending_event_count < kMaxEventsPerNode ? kMaxEventsPerCall : kMinEventsPerCall;
   });
   if (!context_.membership.IsLive(previous_owner)) log_->ReportRecovery();
+  AppendRecoveredCopies();
   std::vector<Participant> participants;
   for (auto& [participant_id, participant] : std::exchange(early_participants_, {}))
     participants.push_back(std::move(participant));
@@ -185,6 +203,52 @@ void EventOwner::FetchCopies() {
   log_->ApplySettings(std::exchange(early_settings_, {}));
   log_->ApplyReport(participants, std::exchange(early_departures_, {}));
   if (early_save_fault_) log_->ReportSaveFault(early_save_fault_->first, early_save_fault_->second);
+}
+
+void EventOwner::AppendRecoveredCopies() {
+  std::vector<RecoveredCopy*> copies;
+  for (auto& [node_id, peer] : peers_) {
+    if (peer.recovered_copy && peer.recovered_copy->state) copies.push_back(&*peer.recovered_copy);
+  }
+  // The oldest log is first, with its newest version.
+  std::ranges::sort(copies, [](const RecoveredCopy* left, const RecoveredCopy* right) {
+    return std::tie(left->state->log_id, right->state->version) <
+           std::tie(right->state->log_id, left->state->version);
+  });
+  const CallEventState& state = log_->GetState();
+  for (RecoveredCopy* copy : copies) {
+    const EventLogVersion& log_version = copy->removal.log_version;
+    // An owner of release 0.2.0 keeps only the session's ID.
+    const bool is_continued = state.GetLogVersion().Includes(log_version) ||
+                              (state.session_id != 0 && state.session_id == copy->state->session_id);
+    const auto includes_copy = [&](const EventLogVersion& delivered) {
+      return delivered.Includes(log_version);
+    };
+    if (!is_continued && std::ranges::none_of(delivered_versions_, includes_copy)) {
+      // A listing that is in progress may omit the copy's recordings.
+      if (state.session_id != 0 || is_reading_recordings_) continue;
+      log_->AppendRecoveredState(*std::move(copy->state));
+      delivered_versions_.push_back(log_version);
+      needs_recording_read_ = true;
+    }
+    copy->state.reset();
+    copy->removal.is_delivered = !is_continued;
+    copy->end_sequence = state.next_sequence;
+  }
+}
+
+void EventOwner::AdvanceRecovery() {
+  AppendRecoveredCopies();
+  for (auto& [node_id, peer] : peers_) {
+    if (!peer.may_hold_recovered_copy || !IsDue(peer)) continue;
+    if (!peer.recovered_copy) {
+      FetchPage(node_id, /*is_recovered=*/true);
+    } else if (!peer.recovered_copy->state &&
+               peer.recovered_copy->end_sequence <= log_->GetState().GetFirstPendingSequence()) {
+      CallPeer(node_id, peer.recovered_copy->removal,
+               [](Peer& holder, std::monostate) { holder.recovered_copy.reset(); });
+    }
+  }
 }
 
 void EventOwner::ReadSettings() {
@@ -240,8 +304,10 @@ void EventOwner::ReplicateState(bool is_finished) {
       peer.version.reset();
       peer.can_update = false;
       peer.end_sequence = 0;
-      CallPeer(node_id, StoreEventsRequest{call_id_},
-               [](Peer& holder, std::monostate) { holder.may_hold_copy = false; });
+      peer.final_sequence = 0;
+      StoreEventsRequest request{call_id_};
+      if (is_finished && state.next_sequence > 0) request.delivered_version = state.GetLogVersion();
+      CallPeer(node_id, request, [](Peer& holder, std::monostate) { holder.may_hold_copy = false; });
     }
   }
 }
@@ -256,13 +322,14 @@ void EventOwner::CopyState(NodeId node_id, Peer& backup) {
     UpdateEventsRequest request{call_id_, *backup.version,
                                 log_->CopyStateFrom(event_count - new_event_count)};
     if (FitsInOnePage(request.state.pending_events)) {
-      return CallPeer(
-          node_id, request,
-          [version = state.version, end_sequence = state.next_sequence](Peer& peer, std::monostate) {
-            peer.can_update = true;
-            peer.version = version;
-            peer.end_sequence = end_sequence;
-          });
+      return CallPeer(node_id, request,
+                      [version = state.version, end_sequence = state.next_sequence,
+                       final_sequence = state.GetFinalSequence()](Peer& peer, std::monostate) {
+                        peer.can_update = true;
+                        peer.version = version;
+                        peer.end_sequence = end_sequence;
+                        peer.final_sequence = final_sequence;
+                      });
     }
   }
   if (now < backup.next_whole_copy_time && event_count >= kMinOmittedEventCount) return;
@@ -281,6 +348,7 @@ void EventOwner::StorePage(NodeId node_id, const std::shared_ptr<const CallEvent
     backup.can_update = true;
     backup.version = state->version;
     backup.end_sequence = state->next_sequence;
+    backup.final_sequence = state->GetFinalSequence();
   };
   if (end_index - first_index == state->pending_events.size()) return CallPeer(node_id, request, on_stored);
   CallPeer(node_id, StoreEventPageRequest{std::move(request)}, on_stored);
@@ -291,7 +359,7 @@ void EventOwner::DeliverEvents() {
   if (events.empty() || is_delivering_) return;
   if (context_.scheduler.GetWallTime() - events.front().time >= kMaxEventAge) {
     spdlog::error("discarding {} webhook events of call_id={} after 24 hours", events.size(), call_id_);
-    return log_->DiscardEvents();
+    return log_->DiscardEvents(context_.call_count <= kMaxRetainedCallCount);
   }
   if (context_.scheduler.GetNow() < next_delivery_time_ || !context_.sender.HasCapacity()) return;
   const uint64_t end_sequence =
@@ -300,8 +368,7 @@ void EventOwner::DeliverEvents() {
   if (end_sequence <= events.front().sequence) return;
   is_delivering_ = true;
   context_.sender.SendEvents(
-      std::span(events).first(end_sequence - events.front().sequence),
-      guard_.Bind([this, end_sequence](const Status& status) {
+      log_->ListEvents(end_sequence), guard_.Bind([this, end_sequence](const Status& status) {
         is_delivering_ = false;
         retry_delay_ = status ? TimeDelta() : std::clamp(2 * retry_delay_, kMinRetryDelay, kMaxRetryDelay);
         if (status) return log_->AcknowledgeEvents(end_sequence);

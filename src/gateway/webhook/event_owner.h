@@ -15,6 +15,7 @@ struct WebhookContext : ControllerContext {
   WebhookSender sender;
   SettingsStore* settings_store = nullptr;
   size_t pending_event_count = 0;  // Of all calls, as of the last tick.
+  size_t call_count = 0;
 };
 
 // The events of one call, on the node of its controller:
@@ -23,6 +24,10 @@ struct WebhookContext : ControllerContext {
 //   2. It copies each change to the next two. An event is committed once both have it.
 //   3. It sends committed events, one request at a time, until the receiver acknowledges them.
 //   4. It deletes the copies when nothing is left.
+//
+// A state from the disk of a restarted node is never continued, since it may be outdated. Unless its log was
+// continued or delivered, its events and the ends of its stays are appended between two sessions. The node
+// keeps it until those are delivered.
 class EventOwner {
  public:
   // `local_copy` is this node's.
@@ -34,24 +39,30 @@ class EventOwner {
   // See CallObserver.
   void HandleUpload(const RecordingId& recording_id, const UploadedCopy& copy,
                     std::function<void(Status)> callback);
-  void AddCopyHolder(NodeId node_id);
-  // Has no effect once the fetch has ended, or if it has found a newer state.
-  void AddCopy(CallEventState state);
+  void AddCopyHolder(NodeId node_id, bool is_recovered);
   void HandleMembershipChange();
   // Starts whatever is due. Returns false once this object may be destroyed.
   bool Advance();
 
   size_t CountPendingEvents() const { return log_ ? log_->GetState().pending_events.size() : 0; }
-  std::span<const WebhookEvent> GetPendingEvents() const;
-  std::optional<CallEventState> GetState() const { return log_ ? log_->GetState() : fetched_state_; }
+  // Null until the fetch has found a copy or has ended.
+  const CallEventState* FindState() const;
   const std::vector<Departure>& GetUnappliedDepartures() const { return early_departures_; }
 
  private:
+  struct RecoveredCopy {
+    std::optional<CallEventState> state;  // Until it is appended, or found obsolete.
+    RemoveRecoveredEventsRequest removal;
+    uint64_t end_sequence = 0;  // `removal` is due once the events before it are delivered.
+  };
+
   struct Peer {
     Incarnation incarnation{};
     bool is_backup = false;
     bool is_fetched = false;
     bool may_hold_copy = false;
+    bool may_hold_recovered_copy = false;
+    std::optional<RecoveredCopy> recovered_copy;
     bool is_awaited = false;
     // It has acknowledged the last request that stored a state.
     bool can_update = false;
@@ -61,6 +72,7 @@ class EventOwner {
     // Of the state that it has acknowledged.
     std::optional<std::pair<uint64_t, uint64_t>> version;
     uint64_t end_sequence = 0;
+    uint64_t final_sequence = 0;
   };
 
   struct PendingUpload {
@@ -69,7 +81,7 @@ class EventOwner {
     std::optional<uint64_t> end_sequence;  // Once its event is in the log.
   };
 
-  // Returns the sequence number before which the backups have every event.
+  // Returns the sequence number before which the backups have every event, with its final text.
   uint64_t GetCommittedSequence() const;
   void AnnounceUploads();
   Peer& GetPeer(const NodeRecord& node);
@@ -77,6 +89,9 @@ class EventOwner {
   void CallPeer(NodeId node_id, const Request& request, const Callback& on_success);
   bool IsDue(const Peer& peer) const;
   void FetchCopies();
+  void FetchPage(NodeId node_id, bool is_recovered);
+  void AppendRecoveredCopies();
+  void AdvanceRecovery();
   void ReadSettings();
   void ReadRecordings();
   void FinishRecordingRead(bool is_ok);
@@ -90,6 +105,8 @@ class EventOwner {
   const CallId call_id_;
   std::map<NodeId, Peer> peers_;
   std::optional<CallEventState> fetched_state_;
+  // Those that the fetched nodes know, and those that were appended to `log_`.
+  std::vector<EventLogVersion> delivered_versions_;
   // The reports that arrived during the fetch.
   std::map<ParticipantId, Participant> early_participants_;
   std::vector<Departure> early_departures_;

@@ -14,7 +14,9 @@ struct FetchEventsRequest {
 
   CallId call_id;
   std::optional<uint64_t> first_event_index;  // Asks for one page.
-  RONDE_SERIALIZE(call_id, first_event_index)
+  // Asks for the state from the node's disk, which is otherwise the response only without a copy in memory.
+  bool is_recovered = false;
+  RONDE_SERIALIZE(call_id, first_event_index, is_recovered)
 };
 
 struct StoreEventsRequest {
@@ -25,7 +27,18 @@ struct StoreEventsRequest {
   std::optional<CallEventState> state;  // Absent deletes the copy.
   // A retransmission can reach a restarted node after the owner has deleted the other copies.
   std::optional<NodeIdentity> holder;
-  RONDE_SERIALIZE(call_id, state, holder)
+  std::optional<EventLogVersion> delivered_version;  // Of a deletion because nothing is left.
+  RONDE_SERIALIZE(call_id, state, holder, delivered_version)
+};
+
+struct RemoveRecoveredEventsRequest {
+  static constexpr MessageType kType{"webhook.remove_recovered_events", Lane::kBulk};
+  using Response = std::monostate;
+
+  CallId call_id;
+  EventLogVersion log_version;
+  bool is_delivered = false;  // Otherwise the owner's state continues that log.
+  RONDE_SERIALIZE(call_id, log_version, is_delivered)
 };
 
 // One of several pages. A node of release 0.2.0 does not know this type, so it takes no page for a whole
@@ -58,7 +71,8 @@ struct EventCopyNotice {
   CallId call_id;
   // What edges reported to the sender while it owned the call and was still fetching its events.
   std::vector<Departure> departures;
-  RONDE_SERIALIZE(call_id, departures)
+  bool is_recovered = false;  // The copy is from the sender's disk.
+  RONDE_SERIALIZE(call_id, departures, is_recovered)
 };
 
 }  // namespace ronde

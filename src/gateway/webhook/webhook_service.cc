@@ -30,22 +30,17 @@ WebhookService::WebhookService(const ControllerContext& context, RecordingServic
       tick_timer_(context.scheduler, [this] { RunTick(); }) {
   if (handoff_ != nullptr) AdoptHandoff();
   if (context.disk != nullptr) {
-    queue_log_.emplace(context.scheduler, *context.disk);
+    queue_log_.emplace(context.scheduler, *context.disk, context.membership.GetSelf().identity.incarnation);
     load_deadline_ = context.scheduler.GetNow() + kLoadTimeout;
   }
   Messenger& messenger = context_.messenger;
   registrations_.push_back(messenger.RegisterRequestHandler<FetchEventsRequest>(
       [this](const MessageSender& sender, const FetchEventsRequest& request, const auto& responder) {
-        if (const Status status = CheckOwner(request.call_id, sender); !status)
-          return responder(status.GetError());
-        if (IsLoading())
-          return responder(Error{ErrorCode::kUnavailable, "the node is reading its webhook queues"});
-        const auto copy = copies_.find(request.call_id);
-        if (copy == copies_.end()) return responder(std::optional<CallEventState>());
-        const CallEventState& state = copy->second.state;
-        responder(std::optional(request.first_event_index ? CreateEventPage(state, *request.first_event_index)
-                                                          : state));
+        responder(FetchCopy(sender, request));
       }));
+  registrations_.push_back(messenger.RegisterRequestHandler<RemoveRecoveredEventsRequest>(
+      [this](const MessageSender& sender, const RemoveRecoveredEventsRequest& request,
+             const auto& responder) { responder(RemoveRecoveredCopy(sender, request)); }));
   registrations_.push_back(messenger.RegisterRequestHandler<StoreEventsRequest>(
       [this](const MessageSender& sender, StoreEventsRequest request, const auto& responder) {
         responder(StoreCopy(sender, std::move(request)));
@@ -62,7 +57,7 @@ WebhookService::WebhookService(const ControllerContext& context, RecordingServic
       [this](const MessageSender& sender, const EventCopyNotice& notice, const auto& responder) {
         const NodeIdentity& self = context_.membership.GetSelf().identity;
         EventOwner* owner = GetOwner(notice.call_id);
-        if (owner != nullptr && sender.id != self.id) owner->AddCopyHolder(sender.id);
+        if (owner != nullptr) owner->AddCopyHolder(sender.id, notice.is_recovered);
         if (owner != nullptr) owner->HandleReport({.departures = notice.departures}, {});
         responder(CheckOwner(notice.call_id, self));
       }));
@@ -76,7 +71,7 @@ WebhookService::~WebhookService() {
   if (handoff_ == nullptr) return;
   for (auto& [call_id, copy] : copies_) handoff_->states[call_id] = std::move(copy.state);
   for (const auto& [call_id, owner] : owners_) {
-    if (std::optional<CallEventState> state = owner.GetState()) handoff_->states[call_id] = *std::move(state);
+    if (const CallEventState* state = owner.FindState()) handoff_->states[call_id] = *state;
   }
 }
 
@@ -87,7 +82,7 @@ void WebhookService::AdoptHandoff() {
   if (previous.cluster_generation.value_or(generation) == generation) return;
   takeover_time_ = context_.scheduler.GetNow() + kTakeoverDelayAfterRestore;
   for (auto& [call_id, state] : previous.states)
-    copies_[call_id] = {std::move(state), SelectController(context_.membership, call_id)};
+    copies_[call_id] = {std::move(state), {SelectController(context_.membership, call_id)}};
 }
 
 void WebhookService::HandleReport(const EdgeReport& report, const CallSettings& settings) {
@@ -130,8 +125,32 @@ EventOwner* WebhookService::GetOwner(const CallId& call_id) {
                           .try_emplace(call_id, context_, call_id,
                                        copy ? std::optional(std::move(copy.mapped().state)) : std::nullopt)
                           .first->second;
-  if (copy) owner.HandleReport({.departures = std::move(copy.mapped().departures)}, {});
+  if (copy) owner.HandleReport({.departures = std::move(copy.mapped().notice.departures)}, {});
   return &owner;
+}
+
+Result<std::optional<CallEventState>> WebhookService::FetchCopy(const NodeIdentity& sender,
+                                                                const FetchEventsRequest& request) const {
+  if (const Status status = CheckOwner(request.call_id, sender); !status) return status.GetError();
+  if (IsLoading()) return Error{ErrorCode::kUnavailable, "the node is reading its webhook queues"};
+  const auto copy = request.is_recovered ? copies_.end() : copies_.find(request.call_id);
+  const CallEventState* state = copy != copies_.end() ? &copy->second.state : nullptr;
+  // An owner of release 0.2.0 would continue a recovered state.
+  if (!request.first_event_index) return state != nullptr ? std::optional(*state) : std::nullopt;
+  if (state == nullptr && queue_log_) state = queue_log_->FindRecoveredState(request.call_id);
+  CallEventState page = state != nullptr ? CreateEventPage(*state, *request.first_event_index)
+                                         : CallEventState{.is_recovered = true};
+  if (queue_log_) page.delivered_versions = queue_log_->ListDeliveredVersions(request.call_id);
+  return std::optional(std::move(page));
+}
+
+Status WebhookService::RemoveRecoveredCopy(const NodeIdentity& sender,
+                                           const RemoveRecoveredEventsRequest& request) {
+  if (Status status = CheckOwner(request.call_id, sender); !status || !queue_log_) return status;
+  if (request.is_delivered) queue_log_->AddDeliveredVersion(request.call_id, request.log_version);
+  queue_log_->RemoveRecoveredState(request.call_id, request.log_version);
+  if (queue_log_->FindRecoveredState(request.call_id) == nullptr) recovery_notices_.erase(request.call_id);
+  return kOk;
 }
 
 Status WebhookService::StoreCopy(const NodeIdentity& sender, StoreEventsRequest request) {
@@ -141,11 +160,13 @@ Status WebhookService::StoreCopy(const NodeIdentity& sender, StoreEventsRequest 
                  fmt::format("the events of call_id={} are for an earlier incarnation", request.call_id)};
   if (!request.state) {
     copies_.erase(request.call_id);
+    if (queue_log_ && request.delivered_version)
+      queue_log_->AddDeliveredVersion(request.call_id, *request.delivered_version);
     return kOk;
   }
   Copy& copy = copies_[request.call_id];
-  copy.owner = sender;
-  if (copy.departures.empty()) copy.notice_time = context_.scheduler.GetNow() + kNoticeInterval;
+  copy.notice.owner = sender;
+  if (copy.notice.departures.empty()) copy.notice.time = context_.scheduler.GetNow() + kNoticeInterval;
   Result<std::optional<CallEventState>> state = copy.pages.AddPage(*std::move(request.state));
   if (!state) return state.GetError();
   if (*state) copy.state = **std::move(state);
@@ -178,76 +199,75 @@ void WebhookService::HandleMembershipChange() {
       (entry++)->second.HandleMembershipChange();
       continue;
     }
-    const std::optional<CallEventState> state = entry->second.GetState();
+    const CallEventState* state = entry->second.FindState();
     const std::vector<Departure>& departures = entry->second.GetUnappliedDepartures();
-    if (state || !departures.empty())
-      copies_[entry->first] = {state.value_or(CallEventState()), self, {}, departures};
+    if (state != nullptr || !departures.empty())
+      copies_[entry->first] = {state != nullptr ? *state : CallEventState(), {self, {}, departures}};
     entry = owners_.erase(entry);
   }
-  for (auto& [call_id, copy] : copies_) {
+  const auto update_owner = [this](const CallId& call_id, Notice& notice) {
     const NodeIdentity owner = SelectController(context_.membership, call_id);
-    if (std::exchange(copy.owner, owner) != owner) copy.notice_time = context_.scheduler.GetNow();
-  }
+    if (std::exchange(notice.owner, owner) != owner) notice.time = context_.scheduler.GetNow();
+  };
+  for (auto& [call_id, copy] : copies_) update_owner(call_id, copy.notice);
+  for (auto& [call_id, notice] : recovery_notices_) update_owner(call_id, notice);
 }
 
-void WebhookService::SendCopyNotice(const CallId& call_id, Copy& copy) {
-  copy.notice_time = context_.scheduler.GetNow() + kNoticeInterval;
-  context_.messenger.Call(copy.owner.id, EventCopyNotice{call_id, copy.departures}, kNoticeTimeout,
-                          guard_.Bind([this, call_id](const Status& status) {
-                            const auto entry = copies_.find(call_id);
-                            if (entry == copies_.end()) return;
-                            if (status) return entry->second.departures.clear();
-                            entry->second.notice_time = context_.scheduler.GetNow();
+WebhookService::Notice* WebhookService::FindNotice(const CallId& call_id, bool is_recovered) {
+  if (is_recovered) return recovery_notices_.contains(call_id) ? &recovery_notices_.at(call_id) : nullptr;
+  return copies_.contains(call_id) ? &copies_.at(call_id).notice : nullptr;
+}
+
+void WebhookService::SendDueNotice(const CallId& call_id, Notice& notice, bool is_recovered) {
+  if (context_.scheduler.GetNow() < notice.time) return;
+  notice.time = context_.scheduler.GetNow() + kNoticeInterval;
+  context_.messenger.Call(notice.owner.id, EventCopyNotice{call_id, notice.departures, is_recovered},
+                          kNoticeTimeout, guard_.Bind([this, call_id, is_recovered](const Status& status) {
+                            Notice* sent_notice = FindNotice(call_id, is_recovered);
+                            if (sent_notice == nullptr) return;
+                            if (status) return sent_notice->departures.clear();
+                            sent_notice->time = context_.scheduler.GetNow();
                           }));
 }
 
 bool WebhookService::IsLoading() const { return context_.scheduler.GetNow() < load_deadline_; }
 
-// Each has term zero, so that any copy in memory is newer.
-void WebhookService::AddLoadedQueues() {
-  std::optional<QueueLog::Queues> queues = queue_log_->TakeLoadedQueues();
-  if (!queues) return;
+void WebhookService::FinishLoading() {
+  const std::optional<std::vector<CallId>> call_ids = queue_log_->FinishLoading();
+  if (!call_ids) return;
   load_deadline_ = Timestamp::min();
-  for (auto& [call_id, events] : *queues) {
-    CallEventState state{.version = {0, events.back().time.time_since_epoch().count()},
-                         .next_sequence = events.back().sequence + 1};
-    state.pending_events = std::move(events);
-    if (const auto owner = owners_.find(call_id); owner != owners_.end()) {
-      owner->second.AddCopy(std::move(state));
-    } else {
-      copies_.try_emplace(call_id, Copy{std::move(state), SelectController(context_.membership, call_id)});
-    }
-  }
+  for (const CallId& call_id : *call_ids)
+    recovery_notices_[call_id] = {SelectController(context_.membership, call_id)};
 }
 
 void WebhookService::WriteQueues() {
   if (context_.scheduler.GetNow() < next_write_time_) return;
   next_write_time_ = context_.scheduler.GetNow() + kQueueWriteInterval;
-  std::map<CallId, std::span<const WebhookEvent>> queues;
-  for (const auto& [call_id, copy] : copies_) {
-    if (!copy.state.pending_events.empty()) queues[call_id] = copy.state.pending_events;
-  }
+  std::map<CallId, const CallEventState*> states;
+  for (const auto& [call_id, copy] : copies_) states[call_id] = &copy.state;
   for (const auto& [call_id, owner] : owners_) {
-    if (!owner.GetPendingEvents().empty()) queues[call_id] = owner.GetPendingEvents();
+    if (const CallEventState* state = owner.FindState()) states[call_id] = state;
   }
-  queue_log_->WriteQueues(queues);
+  queue_log_->WriteStates(states);
 }
 
 void WebhookService::RunTick() {
   if (queue_log_) {
-    AddLoadedQueues();
+    FinishLoading();
     WriteQueues();
   }
   if (IsLoading() || context_.scheduler.GetNow() < takeover_time_) return;
-  for (auto& [call_id, copy] : copies_) {
-    if (copy.notice_time <= context_.scheduler.GetNow()) SendCopyNotice(call_id, copy);
-  }
+  for (auto& [call_id, copy] : copies_) SendDueNotice(call_id, copy.notice, /*is_recovered=*/false);
+  for (auto& [call_id, notice] : recovery_notices_) SendDueNotice(call_id, notice, /*is_recovered=*/true);
   size_t pending_event_count = 0;
   auto entry = owners_.upper_bound(last_served_call_id_);
   for (size_t remaining_count = owners_.size(); remaining_count > 0; --remaining_count) {
     if (entry == owners_.end()) entry = owners_.begin();
     if (context_.sender.HasCapacity()) last_served_call_id_ = entry->first;
+    context_.call_count = owners_.size();
     const bool is_needed = entry->second.Advance();
+    if (!is_needed && queue_log_ && entry->second.FindState()->next_sequence > 0)
+      queue_log_->AddDeliveredVersion(entry->first, entry->second.FindState()->GetLogVersion());
     pending_event_count += entry->second.CountPendingEvents();
     entry = is_needed ? std::next(entry) : owners_.erase(entry);
   }

@@ -34,25 +34,33 @@ class WebhookService : public CallObserver {
   size_t GetPendingEventCount() const { return context_.pending_event_count; }
 
  private:
+  // An EventCopyNotice that is due at `time`.
+  struct Notice {
+    NodeIdentity owner;
+    Timestamp time;
+    std::vector<Departure> departures;  // Until an owner has acknowledged the notice.
+  };
   struct Copy {
     CallEventState state;
-    NodeIdentity owner;
-    Timestamp notice_time;
-    std::vector<Departure> departures;  // Until an owner has acknowledged the notice.
+    Notice notice;
     EventPageAssembler pages;
   };
 
   Status CheckOwner(const CallId& call_id, const NodeIdentity& node) const;
   // Returns null if another node owns the call.
   EventOwner* GetOwner(const CallId& call_id);
+  Result<std::optional<CallEventState>> FetchCopy(const NodeIdentity& sender,
+                                                  const FetchEventsRequest& request) const;
+  Status RemoveRecoveredCopy(const NodeIdentity& sender, const RemoveRecoveredEventsRequest& request);
   Status StoreCopy(const NodeIdentity& sender, StoreEventsRequest request);
   Status UpdateCopy(const NodeIdentity& sender, UpdateEventsRequest request);
   void HandleMembershipChange();
-  void SendCopyNotice(const CallId& call_id, Copy& copy);
+  Notice* FindNotice(const CallId& call_id, bool is_recovered);
+  void SendDueNotice(const CallId& call_id, Notice& notice, bool is_recovered);
   // True while the disk may have a copy that is not read yet, unless that is overdue.
   bool IsLoading() const;
   void AdoptHandoff();
-  void AddLoadedQueues();
+  void FinishLoading();
   void WriteQueues();
   void RunTick();
 
@@ -60,6 +68,7 @@ class WebhookService : public CallObserver {
   WebhookHandoff* const handoff_;  // May be null.
   std::map<CallId, EventOwner> owners_;
   std::map<CallId, Copy> copies_;
+  std::map<CallId, Notice> recovery_notices_;  // Of the recovered states in `queue_log_`.
   // Where the last tick ran out of requests, so that every call gets its turn.
   CallId last_served_call_id_;
   std::optional<QueueLog> queue_log_;  // Absent without `context.disk`.

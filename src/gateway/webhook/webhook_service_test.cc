@@ -14,8 +14,10 @@ class WebhookServiceTest : public testing::Test, public WebhookTransport {
  public:
   void PostJson(std::string body, std::string /*signature*/, std::function<void(Status)> callback) override {
     const boost::json::value batch = boost::json::parse(is_receiver_available_ ? body : R"({"events": []})");
-    for (const boost::json::value& event : batch.at("events").as_array())
+    for (const boost::json::value& event : batch.at("events").as_array()) {
       event_ids_by_type_[std::string(event.at("type").as_string())].emplace(event.at("id").as_string());
+      if (event.at("type") == "participant.left") leave_reasons_.emplace_back(event.at("reason").as_string());
+    }
     Scheduler& scheduler = cluster_.GetNode(0).host;
     scheduler.ScheduleTask(
         scheduler.GetNow(),
@@ -61,6 +63,7 @@ class WebhookServiceTest : public testing::Test, public WebhookTransport {
   std::vector<NodeId> ranked_ids_;
   bool is_receiver_available_ = true;
   std::map<std::string, std::set<std::string>> event_ids_by_type_;
+  std::vector<std::string> leave_reasons_;
 };
 
 TEST_F(WebhookServiceTest, BacklogLargerThanOneMessageSurvivesATakeover) {
@@ -84,6 +87,25 @@ TEST_F(WebhookServiceTest, DepartureSurvivesAnOwnerThatNeverFinishedItsFetch) {
   DrainNode(1);
   world_.RunFor(2s);
   EXPECT_EQ(event_ids_by_type_["participant.left"].size(), 1);
+}
+
+TEST_F(WebhookServiceTest, LeaveThatIsReportedAfterTheRejoinKeepsItsReasonThroughADrain) {
+  Report(0, {.call_id = "call", .participants = {CreateParticipant(1)}});
+  world_.RunFor(1s);
+  Report(0, {.call_id = "call", .participants = {CreateParticipant(2)}});
+  world_.RunFor(300ms);
+  DrainNode(0);
+  Report(1, {.call_id = "call", .departures = {{CreateParticipant(1), DepartureReason::kLeft}}});
+  world_.RunFor(1s);
+  EXPECT_THAT(leave_reasons_, testing::ElementsAre("left"));
+}
+
+TEST_F(WebhookServiceTest, ReplacementIsDeliveredIfItsEdgeNeverReports) {
+  Report(0, {.call_id = "call", .participants = {CreateParticipant(1)}});
+  world_.RunFor(1s);
+  Report(0, {.call_id = "call", .participants = {CreateParticipant(2)}});
+  world_.RunFor(1200ms);
+  EXPECT_THAT(leave_reasons_, testing::ElementsAre("replaced"));
 }
 
 TEST_F(WebhookServiceTest, NodeRefusesACopyForItsEarlierIncarnation) {
