@@ -2,8 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include "testing/known_issue.h"
-
 namespace ronde {
 namespace {
 
@@ -16,17 +14,6 @@ TEST(ReplicaSelectorTest, NeverAddsDecommissioningNode) {
   EXPECT_EQ(GetNodeIds(selector.SelectReplicas(nodes, other_nodes, Timestamp())), other_nodes);
   EXPECT_THAT(selector.SelectReplicas(std::span(nodes).subspan(1), other_nodes, Timestamp()),
               testing::IsEmpty());
-}
-
-TEST(ReplicaSelectorTest, UsesThreeZonesOnceTheThirdHasReturned) {
-  const std::vector<NodeRecord> nodes = {
-      {{NodeId{0}}, "a"}, {{NodeId{1}}, "a"}, {{NodeId{2}}, "b"}, {{NodeId{3}}, "c"}};
-  ReplicaSelector selector("call-1");
-  const auto uses_third_zone = [&](const std::vector<NodeId>& current_nodes) {
-    return selector.SelectReplicas(nodes, current_nodes, Timestamp()).back().id == NodeId{3};
-  };
-  ASSERT_TRUE(uses_third_zone({}));
-  ExpectKnownIssue("DOC-10", uses_third_zone({NodeId{0}, NodeId{1}, NodeId{2}}));
 }
 
 }  // namespace

@@ -16,15 +16,15 @@ constexpr size_t kMaxConcurrentCopies = 3;
 }  // namespace
 
 FragmentRepair::FragmentRepair(RepairContext& context, ReplicaSelector& selector,
-                               const RecordingRecord& record, LedgerId ledger_id, Fragment fragment)
+                               const RecordingRecord& record, LedgerId ledger_id, Fragment fragment,
+                               std::vector<NodeIdentity> replicas)
     : repair_context_(context),
       context_(context.recording),
       selector_(selector),
       ledger_id_(std::move(ledger_id)),
       fragment_(std::move(fragment)),
       trim_count_(record.trim_count),
-      replicas_(selector.SelectReplicas(context_.membership.GetLiveNodes(), fragment_.nodes,
-                                        context_.scheduler.GetNow())) {
+      replicas_(std::move(replicas)) {
   std::set<NodeId> sources(fragment_.nodes.begin(), fragment_.nodes.end());
   sources.insert(context_.GetSelfId());
   for (const NodeId node_id : record.storage_nodes) {

@@ -18,9 +18,9 @@ struct RepairContext {
 // Brings one fragment onto three live nodes.
 class FragmentRepair {
  public:
-  // `record` is the one that names `fragment`.
+  // `record` is the one that names `fragment`. `selector` learns which of `replicas` refuse a copy.
   FragmentRepair(RepairContext& context, ReplicaSelector& selector, const RecordingRecord& record,
-                 LedgerId ledger_id, Fragment fragment);
+                 LedgerId ledger_id, Fragment fragment, std::vector<NodeIdentity> replicas);
 
   // Returns true if the fragment needs no repair.
   Task<bool> InspectCopies();

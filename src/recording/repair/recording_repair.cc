@@ -62,7 +62,9 @@ Task<RepairResult> RepairRecording(RepairContext& repair_context, StoredRecordin
     for (const Fragment& fragment : ledger.fragments) {
       if (fragment.nodes.empty()) continue;
       FragmentRepair repair(repair_context, selector, *record, record->GetLedgerId(recording.id, number),
-                            fragment);
+                            fragment,
+                            selector.SelectReplicas(context.membership.GetLiveNodes(), fragment.nodes,
+                                                    context.scheduler.GetNow()));
       const bool is_healthy = co_await repair.InspectCopies();
       if (is_healthy) continue;
       if (!result.reporting_node && repair.IsKnownDegraded())

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "recording/repair/zone_rebalancer.h"
+
 namespace ronde {
 namespace {
 
@@ -19,13 +21,16 @@ bool HasNode(NodeId node_id, const Fragment& fragment) {
   return std::ranges::count(fragment.nodes, node_id) > 0;
 }
 
-Task<Result<Surplus>> FindSurplus(LedgerFiles& files, LedgerId ledger_id, Ledger ledger, NodeId self) {
+Task<Result<Surplus>> FindSurplus(RecordingContext& context, LedgerFiles& files, LedgerId ledger_id,
+                                  Ledger ledger) {
+  const auto is_needed = [&](const Fragment& fragment) {
+    return HasNode(context.GetSelfId(), fragment) || AwaitsLocalZone(context, fragment);
+  };
   Surplus surplus{ledger_id};
-  surplus.is_whole_ledger =
-      ledger.IsFinal() && std::ranges::none_of(ledger.fragments, std::bind_front(HasNode, self));
+  surplus.is_whole_ledger = ledger.IsFinal() && std::ranges::none_of(ledger.fragments, is_needed);
   if (surplus.is_whole_ledger) co_return surplus;
   for (const Fragment& fragment : ledger.fragments) {
-    if (HasNode(self, fragment)) continue;
+    if (is_needed(fragment)) continue;
     for (uint32_t index = fragment.begin_index; index < fragment.end_index;
          index += LedgerFiles::kMaxListedSegments) {
       const Result<std::vector<SegmentInfo>> page =
@@ -78,7 +83,7 @@ Task<Result<std::vector<LedgerId>>> RemoveSurplusCopies(RecordingContext& contex
   for (const LedgerId& ledger_id : ledger_ids) {
     const Ledger* ledger = recording.record.FindLedger(ledger_id);
     if (ledger == nullptr || IsFullReplica(recording.record, ledger_id, context.GetSelfId())) continue;
-    Result<Surplus> surplus = co_await FindSurplus(files, ledger_id, *ledger, context.GetSelfId());
+    Result<Surplus> surplus = co_await FindSurplus(context, files, ledger_id, *ledger);
     if (!surplus) co_return surplus.GetError();
     if (surplus->is_whole_ledger || !surplus->segments.empty()) surpluses.push_back(*std::move(surplus));
   }

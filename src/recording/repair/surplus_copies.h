@@ -12,7 +12,8 @@ bool IsFullReplica(const RecordingRecord& record, const LedgerId& ledger_id, Nod
 
 // Removes the local copies in `ledger_ids` that the record assigns to other nodes. Call it only after a check
 // has found `recording` healthy. Returns the ledgers whose files are gone. It removes nothing of a recording
-// with a lost segment, of which a local copy may be unreadable only for now.
+// with a lost segment, of which a local copy may be unreadable only for now. It also keeps the copies that
+// a `ZoneRebalancer` may be moving here.
 //
 // A repair may have listed these copies, and be about to assign them to this node. So the node first hides
 // them, then raises `trim_count` by compare-and-swap, which fails that repair's own, and only then removes

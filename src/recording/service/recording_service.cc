@@ -5,6 +5,7 @@
 #include "recording/repair/evacuation.h"
 #include "recording/repair/repair_scheduler.h"
 #include "recording/repair/replica_client.h"
+#include "recording/repair/zone_rebalancer.h"
 #include "recording/service/recording_control.h"
 #include "recording/service/recording_start.h"
 #include "recording/service/recording_sweeper.h"
@@ -36,8 +37,10 @@ struct RecordingService::Components {
         local_recordings(repair_context, files, record_files, store,
                          [this](const StoredRecording& recording, bool has_ledgers) {
                            if (uploads) uploads->HandleRecord(recording, has_ledgers);
+                           zone_rebalancer.HandleRecord(recording, has_ledgers);
                          }),
         repair_scheduler(context, local_recordings),
+        zone_rebalancer(context, environment.repair_rate),
         tail_store(context),
         writer_host(context, std::bind_front(&RepairScheduler::ScheduleCheck, &repair_scheduler),
                     [this](const WriterStatus& status) {
@@ -89,6 +92,7 @@ struct RecordingService::Components {
   SegmentStore store;
   LocalRecordings local_recordings;
   RepairScheduler repair_scheduler;
+  ZoneRebalancer zone_rebalancer;
   TailStore tail_store;
   WriterHost writer_host;
   RecordingReader reader;
