@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
+#include "recording/catalog/purge_time.h"
 #include "recording/model/record_merge.h"
 #include "recording/repair/record_copies.h"
 
@@ -48,12 +49,6 @@ Task<Result<StoredRecording>> RestoreRecord(RecordingContext& context, Recording
     const ReadRecordCopyRequest request{recording_id};
     const std::set<NodeId> nodes = predates_restore ? record->storage_nodes : ListLiveNodeIds(context);
     const CollectedCopies collected = co_await CollectRecordCopies(context, request, nodes);
-    // The catalog of this generation had the recording, and every copy of its tombstone may have expired.
-    if (copy && !predates_restore && collected.copies.size() == collected.copies.count(context.GetSelfId()) &&
-        context.scheduler.GetWallTime() - copy->write_time >= kMaxBackupAge) {
-      spdlog::warn("event=recording_files_orphaned recording_id={}", recording_id);
-      co_return CreateNotFoundError(recording_id);
-    }
     for (const auto& entry : collected.copies) {
       if (entry.second.storage_nodes.empty()) continue;
       if (!record) record = entry.second;
@@ -66,6 +61,15 @@ Task<Result<StoredRecording>> RestoreRecord(RecordingContext& context, Recording
   }
   const StoredRecording recording{recording_id, *record};
   if (record->deletion_time && !predates_restore) co_return recording;
+  // The catalog of this generation had the recording. Every copy of its tombstone may be gone.
+  if (!IsArchivePage(recording_id) && (copy ? !predates_restore : context.GetClusterGeneration() == 0)) {
+    const Result<WallTime> purge_time = co_await ReadPurgeTime(context.catalog);
+    if (!purge_time) co_return purge_time.GetError();
+    if (GetCreationTime(recording_id) <= *purge_time) {
+      spdlog::warn("event=recording_files_orphaned recording_id={}", recording_id);
+      co_return CreateNotFoundError(recording_id);
+    }
+  }
   spdlog::warn("event=recording_restored_from_disk recording_id={}", recording_id);
   context.counters.Increment("recording_records_restored");
   co_return co_await InsertLostRecord(context, recording);

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "recording/catalog/purge_time.h"
 #include "recording/repair/replica_client.h"
 #include "recording/service/recording_control.h"
 #include "recording/writer/archive_writer.h"
@@ -83,6 +84,7 @@ Task<Status> SweepRange(RecordingContext& context, UploadScheduler* uploads, Cat
   std::vector<StoredRecording> page_changes;
   std::vector<StoredRecording> unarchived_tombstones;
   std::vector<StoredRecording> uploaded_tombstones;
+  std::optional<WallTime> purge_time;
   for (const auto& [recording_id, error] : range.unreadable_records) {
     context.counters.Increment("recording_sweep_failures");
     spdlog::error("event=recording_record_unreadable recording_id={} error={:?}", recording_id,
@@ -106,6 +108,7 @@ Task<Status> SweepRange(RecordingContext& context, UploadScheduler* uploads, Cat
     bool is_removable = deletion_time && now - *deletion_time >= kMinTombstoneAge;
     if (is_removable) is_removable = co_await AreFilesDeleted(context, stored);
     if (is_removable) {
+      purge_time = now - kMinTombstoneAge;
       (page.erase(GetRecordKey(stored.id)) > 0 ? page_changes : unarchived_tombstones).push_back(stored);
     } else if (IsDueForArchive(stored, now)) {
       page[GetRecordKey(stored.id)] = EncodeRecord(stored.record);
@@ -114,7 +117,9 @@ Task<Status> SweepRange(RecordingContext& context, UploadScheduler* uploads, Cat
   }
   std::ignore = co_await RemoveObjects(context, uploads, uploaded_tombstones);
   const std::optional<MetadataCondition> page_condition = range.page_reference.GetCondition();
-  Status status = co_await EraseRecordKeys(context, unarchived_tombstones, page_condition);
+  Status status = kOk;
+  if (purge_time) status = co_await StorePurgeTime(context.catalog, *purge_time);
+  if (status) status = co_await EraseRecordKeys(context, unarchived_tombstones, page_condition);
   if (!status) co_return status;
   context.counters.GetCounter("recording_tombstones_removed") += unarchived_tombstones.size();
 

@@ -322,6 +322,34 @@ TEST_F(RestoreTest, DiskImageOfAnyAgeDoesNotReturnDeletedRecording) {
   EXPECT_EQ(cluster.GetDisk(index).TakeSnapshot(), image);
 }
 
+// The parameter says whether release 0.2.0 removed the tombstone.
+class DiskImageTest : public RestoreTest, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(Releases, DiskImageTest, testing::Bool());
+
+TEST_P(DiskImageTest, ImagesOfAllReplicasDoNotReturnDeletedRecording) {
+  const RecordingTimeline kept = CreateStoppedRecording();
+  const RecordingId id = CreateStoppedRecording().summary.id;
+  std::map<size_t, simulation::SimulatedDisk::Snapshot> images;
+  for (const size_t index : ListUsedNodes()) images[index] = cluster.GetDisk(index).TakeSnapshot();
+  const WallTime deletion_time = cluster.GetNode(0).host.GetWallTime();
+  DeleteRecording(id);
+  if (GetParam()) {
+    ASSERT_TRUE(world.GetMetadataService().ApplyTransaction(
+        {.writes = {{"recording-purge-time", std::to_string(deletion_time.time_since_epoch().count())},
+                    {GetRecordKey(id), std::nullopt}}}));
+  }
+  cluster.StepWallClocks(8 * 24h);
+  world.RunFor(30s);
+  for (const auto& [index, image] : images) {
+    cluster.KillNode(index);
+    cluster.GetDisk(index).RestoreSnapshot(image);
+    cluster.RestartNode(index);
+  }
+  world.RunFor(10s);
+  ExpectDeleted(id);
+  ExpectRecordingKept(kept);
+}
+
 TEST(UploadRestoreTest, KeepsEveryLedgerOfRecordingWhoseReplicasWereDropped) {
   RecordingCluster cluster(6, 1, {}, UploadConfig{"prefix/", true});
   const RecordingId id = cluster.StartRecording(0);
