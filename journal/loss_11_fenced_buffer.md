@@ -13,3 +13,12 @@ overlapped its successor, as `RecordingRandomFaultTest` showed, so such a writer
 **Cost.** A predecessor that alone cannot save holds back its successor, which reports `not_saving` meanwhile. A stop first ended the flush
 after 7 s, which lost the buffer too (`LosesNothingWhenStoppedDuringStorageFault`). Now a cluster with two writable disks keeps such a
 recording `stopping` for up to 100 s.
+
+**Beside 0.2.0.** The fix needs both writers to be upgraded. With three of five disks full, a drain 15 s into the fault lost this much on real nodes, marked as `writer_failed`:
+
+| Predecessor | Other nodes | Lost |
+|---|---|---|
+| 0.2.0 | 0.2.0 | 15.8 s |
+| 0.2.0 | 0.2.1 | 15.6 s: it sends no backlog, and gives up after 7 s |
+| 0.2.1 | 0.2.0 | 2 s and 16 s in two runs: the successor fences after 1 s, and reads one holder's tail once |
+| 0.2.1 | 0.2.1 | Nothing |

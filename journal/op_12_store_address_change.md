@@ -10,3 +10,6 @@ A model tester found this regression from 0.2.0: after `object_storage_url` chan
 
 **Open.** A deletion removes the objects, but is repeated for ever at the former address; the same test has that as an expected failure. Objects in the configured
 bucket do not prove that it is the same one: an operator may have copied them, and giving up would leave a deleted recording readable. A fix needs the operator to declare a former address as gone.
+
+No other evidence is available once the former address is silent. A marker object, entity tags, version IDs and modification times all survive a store's replication or a copy of its disks,
+after which the former store still has the objects.

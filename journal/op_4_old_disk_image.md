@@ -10,4 +10,4 @@ Found by a model tester. etcd was not restored.
 
 **Test.** `RestoreTest.DiskImageOfAnyAgeDoesNotReturnDeletedRecording`.
 
-**Cost.** The operator must remove those files, and the node's decommission fails until then. Two such images together, or a later restore, still return the recording.
+**Cost.** The operator must remove those files, and the node's decommission fails until then. A later restore still returns the recording. Two images did too, until [the purge time](purged_recording_returns.md) replaced this rule.
