@@ -14,7 +14,7 @@ stronger statement, that statement stays and the README lists the bug.
 | 7 | A participant stays 5 s, 20 s or 125 s | These are the timeouts of the roster, the webhooks and the recording. The protocol names all three. |
 | 8 | A removal refuses tokens; `connect()` resolved | **Fixed** by [2.16](known_2_16_connect_before_admission.md). |
 | 9 | Two keyframe requests in 1.2 s; an encoder serves three | `kSenderKeyframeRate` applies to clients and `kEncoderKeyframeRate` to encoders. The relay page said "publishers" for the former. 5.22 is open. |
-| 10 | Replicas go to different zones; only where possible | They do if three zones have a writable node. **Open, DOC-10**: they do not move when the third zone returns. `ReplicaSelectorTest.UsesThreeZonesOnceTheThirdHasReturned` |
+| 10 | Replicas go to different zones; only where possible | They do if three zones have a writable node. They did not move when the third zone returned: [DOC-10](doc_10_replicas_in_one_zone.md) |
 | 11 | One composite and slot per call; each rung is an encode | Each rung takes a slot. Policy and sizing say so. |
 | 12 | `stopped` means without a drain; `Maintenance` lacks `drained` | Two enums. Programs wait for `stopped` after a drain, so the values stay, and both pages give the mapping. |
 | 13 | OpenAPI describes each route; it lacked three parameters | **Fixed**, with 413, 415 and 431 in the table of errors. |
@@ -38,4 +38,4 @@ A comparison of all `RONDE_SERIALIZE` lists and enums with 0.2.0 found only appe
 copy and archive page, the call settings, the meeting note, the room dialog, the resume token and a segment's entry in the ledger's index and the uploaded index.
 The former's field takes a byte that was zero. `tests/upgrade/0.2.0` pins each; the two indexes were written by 0.2.0's encoders after the change.
 
-The purge time of 0.2.0 is no longer read. By reading only: a disk image that is under 30 days old can therefore return a recording whose tombstone 0.2.0 had already purged.
+The purge time of 0.2.0 was [no longer read](purged_recording_returns.md).
