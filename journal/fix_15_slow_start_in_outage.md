@@ -5,3 +5,6 @@ Found by a model tester. It took 0.8 s before the fix of 2.1.
 **Cause.** The first admission waits for three copies of the meeting's note, or for 1 s, and the dead node cannot be revoked.
 
 **Kept as that fix's cost.** Admitting with fewer copies before the timeout would take a slow node for a dead one.
+The two waits cannot overlap, since the settings decide whether the join begins a meeting.
+
+**Test.** `ThreeNodeKnownIssueTest.CallStartsWithinASecondWithoutEtcdAndOneNode` is expected to fail.

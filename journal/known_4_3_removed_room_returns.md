@@ -9,8 +9,14 @@ Calls that were in progress stay.
 
 **Rejected.** Refusing the address, its `Contact` or the PIN: all callers of one gateway share them, so removing one phone would lock out the others.
 
-**What remains.** A room that changes its `From` URI looks like the gateway's next caller; `KnownIssueTest.RemovedRoomCannotDialAgainWithItsPinUnderAnotherUri` is expected to fail. Removals expire after `ttl_s`,
-as the API promises, and that was not changed.
+**What remains.** A room that changes its `From` URI looks like the gateway's next caller; `KnownIssueTest.RemovedRoomCannotDialAgainWithItsPinUnderAnotherUri` is expected to fail.
+
+**A token that outlasts its removal** also stays open; `KnownIssueTest.RemovedParticipantCannotReturnWithATokenThatOutlastsTheRemoval` is expected to fail. None of these was built:
+
+| Option | Objection |
+|---|---|
+| Keep the removal, or revoke the token, until the token expires | The API promises that a removal expires after `ttl_s`. The cluster also knows only the token of a connected participant, not the others that the application has signed. |
+| Refuse tokens that are older than the shortest `ttl_s` | Tokens need no `iat`, and every long-lived token would stop working. |
 
 **Test.** `SipIsolationTest.RemovedRoomCannotDialAgainWithItsPin`, which failed without the fix.
 

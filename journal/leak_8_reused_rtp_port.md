@@ -21,6 +21,7 @@ BYE, by a 200 to a BYE, or by accepting a drain's re-INVITE. The list is in etcd
 A batch of its own at first delayed the room's record by 100 ms, which `room_dials_again_after_cluster_restart.toml` caught.
 
 **What remains.** Observation alone protects a port if the range has no other, after 2,048 later unconfirmed ends, or if the node crashed before etcd had the list.
+`SipIsolationTest.PortThatWasAnnouncedWithoutEtcdIsNotReusedAfterACrash` is expected to fail.
 
 **A wrong turn.** The pool first drew from the scheduler's random numbers, which changed the history of every simulated workload, also of those without rooms. It now has its own sequence.
 Under the changed history, `OverloadTest.ThreeTimesTheCpuLeavesAdmittedCallsServed` saw a refusal after 1,040 ms (limit 1,000). That has nothing to do with rooms, and is not traced.

@@ -134,6 +134,42 @@ TEST_F(KnownIssueTest, RemovedRoomCannotDialAgainWithItsPinUnderAnotherUri) {
   ExpectKnownIssue("4.3", alice.FindLastMessage("call").at("participant_count") == 1);
 }
 
+TEST_F(KnownIssueTest, RemovedParticipantCannotReturnWithATokenThatOutlastsTheRemoval) {
+  ScriptedParticipant& alice = Join("alice", 0);
+  RequestJson("POST", "/v1/calls/call/participants/alice/remove", R"({"ttl_s": 10800})");
+  ASSERT_EQ(WaitForEviction(alice), "removed");
+  for (int number = 1;; ++number) {
+    simulation::SimulatedHost* host =
+        world_.FindHost(*SocketAddress::Parse(fmt::format("10.0.0.{}:1", number)));
+    if (host == nullptr) break;
+    host->StepWallClock(3h);
+  }
+  world_.RunFor(1min);
+  alice.Connect(0, /*uses_join_token=*/true);
+  ExpectKnownIssue("4.3", !world_.RunUntil([&] { return alice.IsInCall(); }, 3s));
+}
+
+class ThreeNodeKnownIssueTest : public ApiTest {
+ protected:
+  ThreeNodeKnownIssueTest()
+      : ApiTest(/*seed=*/1, /*encoder_slots=*/24, WorkloadCluster().burn_ns_per_pixel, /*node_count=*/3) {}
+};
+
+TEST_F(ThreeNodeKnownIssueTest, CallStartsWithinASecondWithoutEtcdAndOneNode) {
+  ScriptedParticipant& probe = Join("probe", 0);
+  const int controller_index = FindController();
+  probe.SendMessage(R"({"type": "leave"})");
+  world_.RunFor(5min);
+  world_.GetMetadataService().SetAvailable(false);
+  cluster_.KillNode((controller_index + 1) % 3);
+  world_.RunFor(5s);
+  ScriptedParticipant& alice =
+      participants_.emplace_back(client_host_, cluster_.GetEndpoints(), "call", "alice");
+  alice.Connect(controller_index);
+  ExpectKnownIssue("FIX-15", world_.RunUntil([&] { return alice.IsInCall(); }, 1s));
+  EXPECT_TRUE(world_.RunUntil([&] { return alice.IsInCall(); }, 2s));
+}
+
 TEST_F(KnownIssueTest, RoomResumesWithoutEtcd) {
   ScriptedRoom& room = AddRoom();
   ASSERT_EQ(room.Dial(0, "call").status, 200);

@@ -127,5 +127,25 @@ TEST_F(SipAdmissionTest, MutesOfOthersCostNoSpeechOfAPhone) {
   EXPECT_GE(listener.CountAudiblePackets(), 29);
 }
 
+TEST_F(SipAdmissionTest, RestoredRecordOfARoomThatHasHungUpIsNoStay) {
+  Join("alice", 0);
+  const int node_index = FindController() == 1 ? 2 : 1;
+  ScriptedRoom& room = AddRoom(kPhoneSdp);
+  ASSERT_EQ(DialAsBoardroom(room, node_index, "call"), 200);
+  world_.RunFor(2s);
+  world_.GetMetadataService().SetAvailable(false);
+  ASSERT_EQ(room.SendRequest(room.CreateRequest("BYE")).status, 200);
+  room.reinvite_status = 481;
+  world_.RunFor(2s);
+  cluster_.KillNode(node_index);
+  world_.RunFor(5s);
+  world_.GetMetadataService().SetAvailable(true);
+  ASSERT_TRUE(world_.RunUntil([&] { return room.CountRequests("INVITE") > 0; }, 20s));
+  world_.RunFor(25s);
+  EXPECT_EQ(std::ranges::count_if(
+                events_, [](const json::value& event) { return event.at("type") == "participant.joined"; }),
+            2);
+}
+
 }  // namespace
 }  // namespace ronde::tools

@@ -332,6 +332,20 @@ TEST_F(SipDevicesTest, RoomBehindAFirewallSurvivesRollingRestartsAndACrash) {
   EXPECT_EQ(room.CountRequests("BYE"), 0);
 }
 
+TEST_F(SipDevicesTest, FirewalledRoomResumesIfItsFirstNodeReturnsAfterASecondDrain) {
+  ScriptedRoom& room = DialRoom();
+  room.admitted_node = room.dialog.next_hop.address;
+  cluster_.DrainNode(0);
+  world_.RunFor(8s);
+  cluster_.DrainNode(GetOwner(room));
+  world_.RunFor(8s);
+  ASSERT_TRUE(cluster_.RestartNode(0, EventDisk::kKept));
+  ASSERT_TRUE(world_.RunUntil([&] { return room.CountRequests("INVITE") == 2; }, 3s));
+  world_.RunFor(60s);
+  EXPECT_TRUE(WaitForOwnTile(room));
+  EXPECT_EQ(room.CountRequests("BYE"), 0);
+}
+
 TEST_F(SipDevicesTest, KeepsTheFlowThroughAFirewallOpenAndUsesItForABye) {
   ScriptedRoom& room = DialRoom();
   room.admitted_node = room.dialog.next_hop.address;

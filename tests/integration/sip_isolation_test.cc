@@ -1,5 +1,6 @@
 // A room's media reaches only its own call, and only while it is a member.
 
+#include "testing/known_issue.h"
 #include "tests/integration/api_test_support.h"
 #include "tests/integration/sip_room_test_support.h"
 
@@ -169,6 +170,18 @@ TEST_F(SipIsolationTest, PortOfARoomThatMissedItsTakeoverIsNotReusedAfterRestart
     ASSERT_TRUE(cluster_.WaitUntilReady());
     EXPECT_EQ(CountReusedPorts(ports), 0);
   }
+}
+
+TEST_F(SipIsolationTest, PortThatWasAnnouncedWithoutEtcdIsNotReusedAfterACrash) {
+  world_.RunFor(5s);
+  world_.GetMetadataService().SetAvailable(false);
+  const std::set<uint16_t> ports = DialUnreachablePhones();
+  cluster_.KillNode(0);
+  world_.RunFor(5s);
+  world_.GetMetadataService().SetAvailable(true);
+  ASSERT_TRUE(cluster_.RestartNode(0, EventDisk::kEmpty));
+  ASSERT_TRUE(cluster_.WaitUntilReady());
+  ExpectKnownIssue("LEAK-8", CountReusedPorts(ports) == 0);
 }
 
 TEST_F(SipIsolationTest, PortsOfConfirmedEndsAreReleased) {

@@ -39,6 +39,7 @@ void RoomHandover::ReleaseRecord() {
 
 void RoomHandover::RelayRequest(SipMessage request, std::function<void(const SipMessage&)> on_response) {
   release_timer_.Stop();
+  has_successor_ = true;
   // A BYE of this node must not be out of order.
   record_.dialog.local_sequence_number =
       std::max(record_.dialog.local_sequence_number, request.sequence_number);

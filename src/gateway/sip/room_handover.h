@@ -21,6 +21,8 @@ class RoomHandover {
                std::function<void(bool)> on_finished);
 
   void RelayRequest(SipMessage request, std::function<void(const SipMessage&)> on_response);
+  // True once a standby has claimed the room and has sent it a request.
+  bool HasSuccessor() const { return has_successor_; }
 
  private:
   void ReleaseRecord();
@@ -32,6 +34,7 @@ class RoomHandover {
   const RequestSender send_request_;
   std::function<void(bool)> on_finished_;
   size_t release_count_ = 0;
+  bool has_successor_ = false;
   Timer release_timer_;
   Timer timeout_timer_;
   CallbackGuard guard_;

@@ -389,7 +389,17 @@ void RoomSession::SendReinvite() {
   invite.SetBody(kSdpContentType, media_.CreateOffer());
   if (record_.origin.version != sdp_version) ReplicateRecord();
   is_reinvite_pending_ = true;
-  SendRequest(std::move(invite), guard_.Bind(std::bind_front(&RoomSession::HandleReinviteResponse, this)));
+  is_reinvite_relayed_ = SelectRelayNode().has_value();
+  SendRequest(std::move(invite),
+              reinvite_guard_.Bind(std::bind_front(&RoomSession::HandleReinviteResponse, this)));
+}
+
+void RoomSession::RelayPendingReinvite() {
+  if (state_ != State::kTakingOver || !is_reinvite_pending_ || is_reinvite_relayed_ || !SelectRelayNode())
+    return;
+  reinvite_guard_.CancelCallbacks();
+  is_reinvite_pending_ = false;
+  SendReinvite();
 }
 
 void RoomSession::HandleReinviteResponse(const SipMessage& response) {
@@ -476,6 +486,7 @@ void RoomSession::RunMaintenance() {
     return HangUp("the composite or the standbys were not ready in time");
   if (!IsOwner() || !context_.membership.HasLease() || port_reservation_) return;
   if (state_ == State::kEstablished) media_.GetConnection().SendAudioKeepAlive();
+  RelayPendingReinvite();
   CheckPresence(now);
   ReportRecordingFault();
   ReplicateRecord();
@@ -545,7 +556,9 @@ bool RoomSession::StartHandover() {
 // A standby may own the room even after a failure, so its claim and the standbys' copies stay.
 void RoomSession::FinishHandover(bool is_successful) {
   if (state_ != State::kHandingOver) return;
-  if (!is_successful) SendBye("no other node took the call over: dial again");
+  // A successor uses the same relay node, and may have reached the room without this node.
+  const bool may_have_moved = handover_->HasSuccessor() && SelectRelayNode();
+  if (!is_successful && !may_have_moved) SendBye("no other node took the call over: dial again");
   spdlog::info("room released call_id={} participant_id={} has_successor={}", record_.admission.call_id,
                ToInteger(record_.GetId()), is_successful);
   replicator_.AbandonRecord();
@@ -577,6 +590,7 @@ void RoomSession::EndSession(std::string_view cause, Departure departure) {
   if (departure == Departure::kLeft) media_.MarkAsLeft();
   state_ = State::kEnded;
   replicator_.DeleteRecord();
+  reinvite_guard_.CancelCallbacks();
   guard_.CancelCallbacks();
   end_timer_.StartAfter({});
 }

@@ -74,6 +74,8 @@ class RoomSession {
   // An answer shows that the room needs no relay.
   void ProbeDirectPath();
   void SendReinvite();
+  // Replaces a takeover's unanswered direct re-INVITE once the node that the firewall admits has returned.
+  void RelayPendingReinvite();
   void HandleReinviteResponse(const SipMessage& response);
   void HandleReinviteFailure(int status);
   void SendInfo(SipMessage request);
@@ -101,6 +103,7 @@ class RoomSession {
   std::optional<RtpPortPool::Reservation> port_reservation_;    // Until `InitializeMedia`.
   std::optional<PendingAck> pending_ack_;
   bool is_reinvite_pending_ = false;
+  bool is_reinvite_relayed_ = false;
   Backoff reinvite_backoff_;
   bool is_superseded_ = false;
   Timestamp refresh_time_;
@@ -120,6 +123,7 @@ class RoomSession {
   RoomReplicator replicator_;
   RoomMedia media_;
   std::optional<RoomHandover> handover_;
+  CallbackGuard reinvite_guard_;
   CallbackGuard guard_;
 };
 

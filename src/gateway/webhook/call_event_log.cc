@@ -33,6 +33,11 @@ std::string ParseEventId(const WebhookEvent& event) {
   return std::string(ParseEvent(event).at("id").as_string());
 }
 
+// A standby may restore the record of a room that has hung up, and learns that only from its re-INVITE.
+bool IsUnconfirmedResume(const Participant& participant) {
+  return participant.IsResumed() && participant.is_unconfirmed;
+}
+
 }  // namespace
 
 bool CallEventState::NeedsEndEvents() const {
@@ -101,14 +106,15 @@ void CallEventLog::ApplyReport(std::span<const Participant> participants,
   }
 }
 
-bool CallEventLog::HasDeparted(const Participant& participant) const {
-  return std::ranges::any_of(state_.departed_generations, [&](const auto& entry) {
-    return entry.first == participant.id && entry.second >= participant.generation;
-  });
+bool CallEventLog::MayHaveDeparted(const Participant& participant) const {
+  return IsUnconfirmedResume(participant) ||
+         std::ranges::any_of(state_.departed_generations, [&](const auto& entry) {
+           return entry.first == participant.id && entry.second >= participant.generation;
+         });
 }
 
 void CallEventLog::RemovePredecessor(const Participant& participant, std::span<const Departure> departures) {
-  if (state_.members.contains(participant.id) || HasDeparted(participant)) return;
+  if (state_.members.contains(participant.id) || MayHaveDeparted(participant)) return;
   const auto predecessor = std::ranges::find_if(state_.members, [&](const auto& entry) {
     return entry.second.identity == participant.identity && entry.second.join_time <= participant.join_time;
   });
@@ -185,7 +191,7 @@ void CallEventLog::AppendRecoveredState(CallEventState recovered) {
 void CallEventLog::AddParticipant(const Participant& participant) {
   auto member = state_.members.find(participant.id);
   if (member == state_.members.end()) {
-    if (HasDeparted(participant)) return;
+    if (MayHaveDeparted(participant)) return;
     const json::object fields = {{"is_resumed", participant.IsResumed()}};
     if (state_.session_id == 0) {
       state_.session_id = scheduler_.GenerateRandom() | 1;

@@ -157,7 +157,8 @@ class CallEventLog {
 
   bool IsOverdue(const Expiry& expiry) const;
   void RestartTimeout(ParticipantId participant_id, const CallEventState::Member& member);
-  bool HasDeparted(const Participant& participant) const;
+  // True if a report of `participant` must not start a stay.
+  bool MayHaveDeparted(const Participant& participant) const;
   // Removes the earlier session of a new participant's identity, so that its "left" precedes the "joined".
   void RemovePredecessor(const Participant& participant, std::span<const Departure> departures);
   void ConfirmReplacement(const Participant& participant, DepartureReason reason);
