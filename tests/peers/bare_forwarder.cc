@@ -80,7 +80,7 @@ class BareForwarder final : public HttpService, private WebRtcTransport {
     static const std::regex kExtensionLine("a=extmap:.*\r\n");
     member.offer = *AnswerOffer(std::regex_replace(GetString(join, "sdp"), kExtensionLine, ""));
     members_by_ufrag_[member.offer.local_credentials.ufrag] = &member;
-    member.ice_agent.emplace(socket_, member.offer.local_credentials, member.offer.remote_ufrag,
+    member.ice_agent.emplace(socket_, member.offer.local_credentials, member.offer.remote_credentials,
                              IceLiteAgent::Callbacks{[this, &member](const SocketAddress& address) {
                                                        member.address = address;
                                                        members_by_address_[address] = &member;

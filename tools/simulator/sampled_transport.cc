@@ -96,7 +96,8 @@ void PacketlessConnection::DeliverSpeechPacket() {
 
 std::unique_ptr<MediaConnection> SampledTransport::CreateConnection(AnsweredOffer offer,
                                                                     PeerConnectionCallbacks callbacks) {
-  const std::optional<PacketlessIdentity> identity = PacketlessIdentity::ParseUfrag(offer.remote_ufrag);
+  const std::optional<PacketlessIdentity> identity =
+      PacketlessIdentity::ParseUfrag(offer.remote_credentials.ufrag);
   if (sample_ == nullptr || !identity)
     return WebRtcServer::CreateConnection(std::move(offer), std::move(callbacks));
   return std::make_unique<PacketlessConnection>(host_, *sample_, *identity,

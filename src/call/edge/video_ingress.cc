@@ -35,10 +35,14 @@ constexpr TimeDelta kInitialKeyframeWait = 150ms;
 constexpr TimeDelta kInitialScreenKeyframeWait = 500ms;
 // A sender that answers requests only with recovery points for this long is transcoded for all viewers.
 constexpr TimeDelta kInstantRefreshTimeout = 1500ms;
-// Twice the interval of a silent microphone's packets.
-constexpr TimeDelta kMicrophoneTimeout = 800ms;
-// A sender checks its consent every 4 to 6 s (RFC 7675, section 5.1).
+// The sender of a static screen may send nothing else for seconds. Each check costs about 250 bytes.
+constexpr TimeDelta kLivenessCheckInterval = 70ms;
+// A sender whose packets arrive for this long without a response ignores the checks.
+constexpr TimeDelta kLivenessResponseTimeout = 1s;
+// Such a sender still checks its consent every 4 to 6 s (RFC 7675, section 5.1).
 constexpr TimeDelta kConsentCheckTimeout = 6500ms;
+// A lost slide shows only in the sender's next report, which follows within this time.
+constexpr TimeDelta kLossDetectionTime = 1500ms;
 
 }  // namespace
 
@@ -54,11 +58,12 @@ VideoIngress::VideoIngress(const EdgeContext& context, VideoSource source, Media
       on_source_changed_(std::move(on_source_changed)),
       layers_(source_.layers.size()),
       keyframe_timer_(context.scheduler, [this] { SendDueKeyframeRequests(); }),
-      layer_timer_(context.scheduler, [this] {
-        UpdateLayerStates();
-        ReplayStaticPictures();
-        if (source_.id.kind == SourceKind::kScreen) DetectSilentSender();
-      }) {
+      layer_timer_(context.scheduler,
+                   [this] {
+                     UpdateLayerStates();
+                     ReplayStaticPictures();
+                   }),
+      liveness_timer_(context.scheduler, [this] { DetectSilentSender(); }) {
   if (source_.id.kind == SourceKind::kScreen) screen_meter_ = std::make_unique<ScreenRateMeter>();
   for (int index = 0; index < std::ssize(layers_); ++index) {
     layers_[index].declared_temporal_layer_count = source_.layers[index].format.temporal_layer_count;
@@ -156,8 +161,8 @@ void VideoIngress::HandleFrame(int layer_index, const std::shared_ptr<Frame>& fr
     keyframe_timer_.StartNoLaterThan(std::max(*layer.limiter.GetNextDeadline(), *first_request_time_));
   }
   last_position_ = std::max(last_position_, std::optional(frame->position));
-  SetSourceState({source_state_.withdrawn_position, /*is_sender_silent=*/false});
   layer.publication->SendFrame(frame);
+  if (std::exchange(layer.stall_end_time, Timestamp::min()) != Timestamp::min()) UpdateSourceStates();
   if (layer.static_picture) layer.static_picture->AddFrame(frame);
 }
 
@@ -185,24 +190,40 @@ void VideoIngress::RaiseProfile(StreamProfile profile) {
   on_source_changed_();
 }
 
-void VideoIngress::ClearCaches() {
-  SetSourceState({last_position_, source_state_.is_sender_silent});
+void VideoIngress::SetPublished(bool is_published) {
+  if (is_published) {
+    if (source_.id.kind == SourceKind::kScreen && !liveness_timer_.IsRunning())
+      liveness_timer_.StartPeriodic(kLivenessCheckInterval);
+    return;
+  }
+  liveness_timer_.Stop();
+  withdrawn_position_ = last_position_;
+  UpdateSourceStates();
   for (Layer& layer : layers_) {
     if (layer.static_picture) *layer.static_picture = {};
   }
 }
 
-void VideoIngress::SetSourceState(const SourceState& state) {
-  if (std::exchange(source_state_, state) == state) return;
-  for (Layer& layer : layers_) layer.publication->SetSourceState(state);
+void VideoIngress::UpdateSourceStates() {
+  for (Layer& layer : layers_) {
+    const SourceState state{withdrawn_position_, context_.scheduler.GetNow() < layer.stall_end_time};
+    if (std::exchange(layer.source_state, state) != state) layer.publication->SetSourceState(state);
+  }
 }
 
 void VideoIngress::DetectSilentSender() {
-  const std::optional<Timestamp> packet_time = connection_.GetPathStatistics().last_receive_time;
-  if (!packet_time) return;
-  const bool was_sending_audio = get_microphone_time_() >= *packet_time - kMicrophoneTimeout;
-  const TimeDelta timeout = was_sending_audio ? kMicrophoneTimeout : kConsentCheckTimeout;
-  SetSourceState({source_state_.withdrawn_position, context_.scheduler.GetNow() - *packet_time >= timeout});
+  const PathStatistics path = connection_.GetPathStatistics();
+  if (!connection_.IsConnected() || !path.last_receive_time) return;
+  connection_.SendLivenessCheck();
+  const Timestamp now = context_.scheduler.GetNow();
+  first_liveness_check_time_ = first_liveness_check_time_.value_or(now);
+  const bool ignores_checks =
+      !path.has_answered_liveness_check &&
+      *path.last_receive_time > *first_liveness_check_time_ + kLivenessResponseTimeout;
+  if (now - *path.last_receive_time > (ignores_checks ? kConsentCheckTimeout : TransitWindow::kMaxExcess)) {
+    for (Layer& layer : layers_) layer.stall_end_time = now + kLossDetectionTime;
+  }
+  UpdateSourceStates();
 }
 
 void VideoIngress::ReplayStaticPictures() {
@@ -266,6 +287,10 @@ void VideoIngress::HandleKeyframeNeeded(int layer_index) {
   // The layer has not missed its start, but lost its first keyframe.
   if (layer_index < std::ssize(layers_) && !source_.layers[layer_index].is_available)
     started_layers_ |= 1 << layer_index;
+  for (int index = 0; index < std::ssize(layers_); ++index) {
+    if (liveness_timer_.IsRunning() && GetEncodingIndex(index) == layer_index)
+      layers_[index].stall_end_time = context_.scheduler.GetNow() + kLossDetectionTime;
+  }
   RequestKeyframe(layer_index);
 }
 

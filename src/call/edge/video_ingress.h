@@ -32,13 +32,9 @@ class VideoIngress {
   void DetectIgnoredKeyframeRequests() { is_detecting_ignored_requests_ = true; }
   void HandleFrame(int layer_index, const std::shared_ptr<Frame>& frame, Timestamp arrival_time,
                    TimeDelta initial_delay = {});
-  // Call when the source is turned off or muted. What it has sent is never shown or replayed after that.
-  void ClearCaches();
-  // `get_time` returns when the sender's open microphone last delivered a packet. Without one, only the lack
-  // of consent checks shows that the sender of a static screen is gone.
-  void SetMicrophoneClock(std::function<std::optional<Timestamp>()> get_time) {
-    get_microphone_time_ = std::move(get_time);
-  }
+  // A source that is turned off or muted is not published. What it has sent is never shown or replayed after
+  // that.
+  void SetPublished(bool is_published);
   void RequestKeyframe(int layer_index);
   // Packets of the layer arrive, and cannot be decoded.
   void HandleKeyframeNeeded(int layer_index);
@@ -68,6 +64,9 @@ class VideoIngress {
     Timestamp demand_end_time;
     // Of a screen share: when the smallest layer delivered its first frame since this layer's last one.
     std::optional<Timestamp> lag_start_time;
+    // Of a screen share: until this time, a frame after the layer's last one may have been lost.
+    Timestamp stall_end_time = Timestamp::min();
+    SourceState source_state;
   };
 
   // Returns the index of the RTP stream that carries a layer. The layer with that index has the stream's
@@ -81,7 +80,7 @@ class VideoIngress {
   void SendDueKeyframeRequests();
   void ReplayStaticPictures();
   void DetectSilentSender();
-  void SetSourceState(const SourceState& state);
+  void UpdateSourceStates();
   void UpdateLayerStates();
   void HandleScreenFrame(int layer_index, const Frame& frame);
   void UpdateScreenBitrate();
@@ -99,14 +98,16 @@ class VideoIngress {
   std::unique_ptr<ScreenRateMeter> screen_meter_;  // Of the smallest layer. Null for a camera.
   std::function<std::optional<Timestamp>()> get_microphone_time_ = [] { return std::nullopt; };
   std::optional<FramePosition> last_position_;  // Of all layers.
-  SourceState source_state_;
+  std::optional<FramePosition> withdrawn_position_;
   uint8_t requested_keyframe_layers_ = 0;
   uint8_t started_layers_ = 0;
   bool is_detecting_ignored_requests_ = false;
   std::optional<Timestamp> first_frame_time_;
   std::optional<Timestamp> first_request_time_;
+  std::optional<Timestamp> first_liveness_check_time_;
   Timer keyframe_timer_;
   Timer layer_timer_;
+  Timer liveness_timer_;  // Runs while a screen is published.
 };
 
 }  // namespace ronde

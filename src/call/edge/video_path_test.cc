@@ -36,11 +36,13 @@ class RecordingConnection : public MediaConnection {
   }
   DataRate GetBandwidthEstimate() const override { return estimate; }
   void SetDesiredRate(DataRate) override {}
-  PathStatistics GetPathStatistics() const override { return {.last_receive_time = last_receive_time}; }
+  void SendLivenessCheck() override { on_liveness_check(); }
+  PathStatistics GetPathStatistics() const override { return path; }
 
   RtpParameters parameters{.tracks = {{.mid = "0"}}};
   DataRate estimate;
-  std::optional<Timestamp> last_receive_time;
+  PathStatistics path;
+  std::function<void()> on_liveness_check = [] {};
   std::vector<SentFrame> sent_frames;
   int keyframe_request_count = 0;
   unsigned requested_layers = 0;
@@ -178,7 +180,7 @@ TEST_F(VideoPathTest, ReplaysStaticScreenWhoseSenderIgnoresKeyframeRequests) {
 TEST_F(VideoPathTest, ReplaysNothingOfAScreenThatWasTurnedOff) {
   StartSender(SourceKind::kScreen);
   SendPictures(3);
-  ingress_->ClearCaches();
+  ingress_->SetPublished(false);
   const Viewer& local_viewer = AddViewer(720, 0, DataRate::FromKbps(20'000));
   const Viewer& remote_viewer = AddViewer(720);
   world_.RunFor(5s);
@@ -201,17 +203,45 @@ TEST_F(VideoPathTest, MarksAllButTheLastFrameOfAReplayAsOutdated) {
 }
 
 TEST_F(VideoPathTest, TellsOtherNodesWhenTheSenderOfAScreenIsSilent) {
-  for (const bool has_microphone : {false, true}) {
-    if (!has_microphone) StartSender(SourceKind::kScreen);
-    const auto subscription = routers_[1].Subscribe(ingress_->GetSource().GetLayerLocation(0), {});
-    const Timestamp time = contexts_[0].scheduler.GetNow();
-    sender_.last_receive_time = time;
-    if (has_microphone) ingress_->SetMicrophoneClock([time] { return time; });
-    world_.RunFor(has_microphone ? 700ms : 6s);
-    EXPECT_FALSE(subscription->GetSourceState().is_sender_silent);
-    world_.RunFor(has_microphone ? 400ms : 800ms);
-    EXPECT_TRUE(subscription->GetSourceState().is_sender_silent);
+  StartSender(SourceKind::kScreen);
+  const auto subscription = routers_[1].Subscribe(ingress_->GetSource().GetLayerLocation(0), {});
+  const auto is_silent_after = [&](TimeDelta duration) {
+    world_.RunFor(duration);
+    return subscription->GetSourceState().is_sender_silent;
+  };
+  bool is_link_up = true;
+  sender_.path.last_receive_time = contexts_[0].scheduler.GetNow();
+  sender_.on_liveness_check = [&] {
+    if (is_link_up)
+      sender_.path = {.last_receive_time = contexts_[0].scheduler.GetNow(),
+                      .has_answered_liveness_check = true};
+  };
+  ingress_->SetPublished(true);
+  EXPECT_FALSE(is_silent_after(10s));
+  is_link_up = false;
+  EXPECT_TRUE(is_silent_after(250ms));
+  // A slide may have been lost meanwhile.
+  is_link_up = true;
+  EXPECT_TRUE(is_silent_after(1s));
+  EXPECT_FALSE(is_silent_after(1s));
+  ingress_->HandleKeyframeNeeded(1);
+  EXPECT_FALSE(is_silent_after(100ms));
+  ingress_->HandleKeyframeNeeded(0);
+  EXPECT_TRUE(is_silent_after(100ms));
+}
+
+TEST_F(VideoPathTest, WaitsForTheConsentChecksOfASenderThatIgnoresLivenessChecks) {
+  StartSender(SourceKind::kScreen);
+  const auto subscription = routers_[1].Subscribe(ingress_->GetSource().GetLayerLocation(0), {});
+  ingress_->SetPublished(true);
+  for (int count = 0; count < 20; ++count) {
+    sender_.path.last_receive_time = contexts_[0].scheduler.GetNow();
+    world_.RunFor(100ms);
   }
+  world_.RunFor(6s);
+  EXPECT_FALSE(subscription->GetSourceState().is_sender_silent);
+  world_.RunFor(700ms);
+  EXPECT_TRUE(subscription->GetSourceState().is_sender_silent);
 }
 
 TEST_F(VideoPathTest, StartsNoViewerAtRecoveryPointAndHasItsSourceTranscoded) {

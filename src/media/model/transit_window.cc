@@ -20,6 +20,7 @@ constexpr TimeDelta kMaxRegularChange = 4ms;
 // just before its end would be adopted at once.
 constexpr TimeDelta kMaxUnqueuedExcess = 30ms;
 constexpr TimeDelta kUnqueuedDuration = 300ms;
+constexpr TimeDelta kMinimumSpacing = 200ms;
 constexpr int kJitterSmoothingCount = 64;
 constexpr float kDriftSmoothingCount = 16;
 // `kSteadyDuration` at 240 frames/s.
@@ -35,6 +36,8 @@ bool TransitWindow::AddFrame(FramePosition position, Timestamp now) {
     position_ = position;
     transit_time_ = reference_ = transit_time;
     max_drift_ = kInitialMaxDrift;
+    recent_minimums_.fill(transit_time);
+    newest_minimum_start_time_ = now;
   }
   const TimeDelta interval =
       std::clamp<TimeDelta>(position.capture_time - position_->capture_time, 0us, kMaxDriftInterval);
@@ -46,15 +49,26 @@ bool TransitWindow::AddFrame(FramePosition position, Timestamp now) {
   position_ = position;
   transit_time_ = transit_time;
   reference_ = std::min(reference_, transit_time);
+  const float measured_drift = std::clamp(recent_drift_, 0.0F, max_drift_ - kInitialMaxDrift);
+  UpdateRecentMinimums(std::chrono::round<TimeDelta>(interval * measured_drift), now);
+  if (transit_time - recent_minimums_.front() > kMaxExcess)
+    reference_ = std::min(reference_, recent_minimums_.front());
   if (arrivals_.empty() && GetExcess() <= kMaxExcess) {
-    reference_ += std::min(
-        GetExcess(), std::chrono::round<TimeDelta>(
-                         interval * std::min(max_drift_, kInitialMaxDrift + std::max(recent_drift_, 0.0F))));
+    reference_ +=
+        std::min(GetExcess(), std::chrono::round<TimeDelta>(interval * (kInitialMaxDrift + measured_drift)));
     usual_jitter_ += (std::min(change, interval) - usual_jitter_) / kJitterSmoothingCount;
   } else {
     HoldReference(now);
   }
   return GetExcess() > kMaxExcess;
+}
+
+void TransitWindow::UpdateRecentMinimums(TimeDelta clock_drift, Timestamp now) {
+  const int64_t expired_count = std::max<int64_t>((now - newest_minimum_start_time_) / kMinimumSpacing, 0);
+  newest_minimum_start_time_ += expired_count * kMinimumSpacing;
+  std::fill(std::shift_left(recent_minimums_.begin(), recent_minimums_.end(), expired_count),
+            recent_minimums_.end(), transit_time_);
+  for (TimeDelta& minimum : recent_minimums_) minimum = std::min(minimum + clock_drift, transit_time_);
 }
 
 void TransitWindow::HoldReference(Timestamp now) {
@@ -101,6 +115,7 @@ void TransitWindow::AdoptSteadyTransitTime() {
   recent_drift_ = static_cast<float>(std::max(drift, 0.0));
   max_drift_ = kInitialMaxDrift + recent_drift_;
   reference_ = transit_time_;
+  recent_minimums_.fill(transit_time_);
   arrivals_ = {};
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <optional>
 #include <vector>
 
@@ -9,9 +10,10 @@ namespace ronde {
 
 // Tells whether a frame took much longer to arrive than its stream's recent transit time.
 //
-// That reference falls at once and rises slowly, which follows a slow clock. From a late frame on it is held,
-// so that a stream with much jitter stays late, until the frames have arrived steadily for `kSteadyDuration`:
-// then the delay is the path's new one. See journal/late_tiles.md.
+// That reference falls at once and rises slowly, which follows a slow clock. A rise of over `kMaxExcess`
+// within a second is a queue, and is undone. From a late frame on the reference is held, so that a stream
+// with much jitter stays late, until the frames have arrived steadily for `kSteadyDuration`: then the delay
+// is the path's new one. See journal/late_tiles.md.
 class TransitWindow {
  public:
   static constexpr TimeDelta kMaxExcess = 200ms;
@@ -33,6 +35,7 @@ class TransitWindow {
     TimeDelta transit_time;
   };
 
+  void UpdateRecentMinimums(TimeDelta clock_drift, Timestamp now);
   void HoldReference(Timestamp now);
   void AdoptSteadyTransitTime();
 
@@ -40,6 +43,9 @@ class TransitWindow {
   // Both include the unknown offset between the source's timeline and the local clock.
   TimeDelta transit_time_{};
   TimeDelta reference_{};
+  // The minimum transit time since the start of each fifth of the last second, oldest first.
+  std::array<TimeDelta, 5> recent_minimums_{};
+  Timestamp newest_minimum_start_time_;
   // The reference rises by at most this share of the capture time that passes.
   float max_drift_ = 0;
   // The recent rise of the transit time per capture time. It lowers a `max_drift_` that a queue has caused.

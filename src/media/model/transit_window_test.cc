@@ -50,6 +50,17 @@ TEST(TransitWindowTest, FollowsSlowClock) {
   EXPECT_LT(SendFrames({.clock_rate = 0.5}, 1).last_time, 2500ms);
 }
 
+TEST(TransitWindowTest, DoesNotTakePartOfAGrowingQueueForASlowClock) {
+  for (const TimeDelta rise_per_frame : {12ms, 20ms, 40ms}) {
+    TransitWindow window;
+    for (int index = 0; index < 50; ++index) {
+      const TimeDelta delay = std::max(index - 30, 0) * rise_per_frame;
+      const bool is_late = window.AddFrame({1, CaptureTime(index * 33ms)}, Timestamp(index * 33ms + delay));
+      EXPECT_EQ(is_late, delay > TransitWindow::kMaxExcess) << rise_per_frame.count() << " " << index;
+    }
+  }
+}
+
 TEST(TransitWindowTest, DoesNotTakeAnEarlierQueueForASlowClock) {
   TransitWindow window;
   TimeDelta capture_time{};

@@ -11,7 +11,7 @@ namespace ronde {
 struct SourceState {
   // The source was turned off or muted after this frame. No frame up to it may be shown or replayed.
   std::optional<FramePosition> withdrawn_position;
-  // No packet of the sender arrives, so a screen without frames is not known to be static.
+  // The sender's packets do not arrive, or were lost, so a screen without frames is not known to be static.
   bool is_sender_silent = false;
   // Of a rendition: its node has no time for all of its pictures.
   bool is_rate_reduced = false;

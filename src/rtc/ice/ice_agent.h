@@ -19,6 +19,8 @@ class IceAgent {
   // Timestamp::max() if the agent has nothing to send.
   virtual Timestamp GetNextDeadline() const { return Timestamp::max(); }
   virtual void HandleTimeout(Timestamp /*now*/) {}
+  // Sends one binding request to the selected address, without retransmission.
+  virtual void SendLivenessCheck() {}
 
   const std::optional<SocketAddress>& GetSelectedAddress() const { return selected_address_; }
 

@@ -12,12 +12,14 @@ constexpr TimeDelta kConsentInterval = 2500ms;
 
 }  // namespace
 
-IceClientAgent::IceClientAgent(Scheduler& scheduler, DatagramSocket& socket, std::string_view local_ufrag,
+IceClientAgent::IceClientAgent(Scheduler& scheduler, DatagramSocket& socket,
+                               const IceCredentials& local_credentials,
                                const IceCredentials& remote_credentials,
                                std::vector<SocketAddress> remote_candidates)
     : scheduler_(scheduler),
       socket_(socket),
-      username_(remote_credentials.ufrag + ":" + std::string(local_ufrag)),
+      username_(remote_credentials.ufrag + ":" + local_credentials.ufrag),
+      local_password_(local_credentials.password),
       remote_password_(remote_credentials.password),
       remote_candidates_(std::move(remote_candidates)),
       tie_breaker_(scheduler.GenerateRandom()) {
@@ -25,6 +27,10 @@ IceClientAgent::IceClientAgent(Scheduler& scheduler, DatagramSocket& socket, std
 }
 
 bool IceClientAgent::HandleMessage(const StunMessage& message, const SocketAddress& source, Timestamp now) {
+  if (message.type == StunType::kBindingRequest && message.VerifyIntegrity(local_password_)) {
+    socket_.SendDatagram(source, WriteBindingResponse(message.transaction_id, source, local_password_));
+    return GetSelectedAddress().has_value();
+  }
   if (message.type != StunType::kBindingResponse || message.transaction_id != transaction_id_ ||
       std::ranges::find(remote_candidates_, source) == remote_candidates_.end() ||
       !message.VerifyIntegrity(remote_password_)) {

@@ -14,7 +14,7 @@ namespace ronde {
 // once, nominates the first that answers, and repeats the nomination to keep consent.
 class IceClientAgent : public IceAgent {
  public:
-  IceClientAgent(Scheduler& scheduler, DatagramSocket& socket, std::string_view local_ufrag,
+  IceClientAgent(Scheduler& scheduler, DatagramSocket& socket, const IceCredentials& local_credentials,
                  const IceCredentials& remote_credentials, std::vector<SocketAddress> remote_candidates);
 
   bool HandleMessage(const StunMessage& message, const SocketAddress& source, Timestamp now) override;
@@ -27,6 +27,7 @@ class IceClientAgent : public IceAgent {
   Scheduler& scheduler_;
   DatagramSocket& socket_;
   std::string username_;
+  std::string local_password_;
   std::string remote_password_;
   std::vector<SocketAddress> remote_candidates_;
   uint64_t tie_breaker_;

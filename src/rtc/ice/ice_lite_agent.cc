@@ -2,11 +2,11 @@
 
 namespace ronde {
 
-IceLiteAgent::IceLiteAgent(DatagramSocket& socket, IceCredentials local_credentials, std::string remote_ufrag,
-                           Callbacks callbacks)
+IceLiteAgent::IceLiteAgent(DatagramSocket& socket, IceCredentials local_credentials,
+                           IceCredentials remote_credentials, Callbacks callbacks)
     : socket_(socket),
       local_credentials_(std::move(local_credentials)),
-      remote_ufrag_(std::move(remote_ufrag)),
+      remote_credentials_(std::move(remote_credentials)),
       callbacks_(std::move(callbacks)) {}
 
 IceLiteAgent::~IceLiteAgent() {
@@ -14,8 +14,11 @@ IceLiteAgent::~IceLiteAgent() {
 }
 
 bool IceLiteAgent::HandleMessage(const StunMessage& message, const SocketAddress& source, Timestamp /*now*/) {
+  if (message.type == StunType::kBindingResponse)
+    return sent_check_count_ > 0 && message.VerifyIntegrity(remote_credentials_.password);
   if (message.type != StunType::kBindingRequest || message.recipient_ufrag != local_credentials_.ufrag ||
-      message.sender_ufrag != remote_ufrag_ || !message.VerifyIntegrity(local_credentials_.password)) {
+      message.sender_ufrag != remote_credentials_.ufrag ||
+      !message.VerifyIntegrity(local_credentials_.password)) {
     return false;
   }
   if (message.has_use_candidate || !GetSelectedAddress()) SelectAddress(source);
@@ -23,6 +26,14 @@ bool IceLiteAgent::HandleMessage(const StunMessage& message, const SocketAddress
   socket_.SendDatagram(source,
                        WriteBindingResponse(message.transaction_id, source, local_credentials_.password));
   return true;
+}
+
+void IceLiteAgent::SendLivenessCheck() {
+  if (!GetSelectedAddress()) return;
+  const std::string username = remote_credentials_.ufrag + ":" + local_credentials_.ufrag;
+  StunBindingRequest request{.username = username, .is_controlling = false};
+  StoreBigEndian(request.transaction_id.data(), ++sent_check_count_);
+  socket_.SendDatagram(*GetSelectedAddress(), WriteBindingRequest(request, remote_credentials_.password));
 }
 
 void IceLiteAgent::ValidateAddress(const SocketAddress& address) {

@@ -10,8 +10,9 @@
 
 namespace ronde {
 
-// The server's agent (RFC 8445, section 2.5): it only answers checks. It selects the first address with an
-// authentic check, and then each address that the peer nominates, so media follows a changed NAT mapping.
+// The server's agent (RFC 8445, section 2.5). It selects the first address with an authentic check, and then
+// each address that the peer nominates, so media follows a changed NAT mapping. Its own checks select
+// nothing.
 class IceLiteAgent : public IceAgent {
  public:
   // Beyond this, the unselected address with the oldest check is released.
@@ -24,18 +25,20 @@ class IceLiteAgent : public IceAgent {
     std::function<void(const SocketAddress& address)> on_address_released;
   };
 
-  IceLiteAgent(DatagramSocket& socket, IceCredentials local_credentials, std::string remote_ufrag,
+  IceLiteAgent(DatagramSocket& socket, IceCredentials local_credentials, IceCredentials remote_credentials,
                Callbacks callbacks);
   ~IceLiteAgent() override;
 
   bool HandleMessage(const StunMessage& message, const SocketAddress& source, Timestamp now) override;
+  void SendLivenessCheck() override;
 
  private:
   void ValidateAddress(const SocketAddress& address);
 
   DatagramSocket& socket_;
   IceCredentials local_credentials_;
-  std::string remote_ufrag_;
+  IceCredentials remote_credentials_;
+  uint64_t sent_check_count_ = 0;
   Callbacks callbacks_;
   std::vector<SocketAddress> addresses_;  // In the order of their latest checks.
 };

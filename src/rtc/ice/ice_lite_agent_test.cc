@@ -24,7 +24,7 @@ class IceLiteAgentTest : public testing::Test {
   std::unique_ptr<DatagramSocket> socket = host.BindDatagramSocket(7000);
   std::set<uint16_t> valid_ports;
   std::optional<IceLiteAgent> agent{
-      std::in_place, *socket, IceCredentials{"server", "secret"}, "client",
+      std::in_place, *socket, IceCredentials{"server", "secret"}, IceCredentials{"client", "client_secret"},
       IceLiteAgent::Callbacks{
           .on_address_validated = [this](const SocketAddress& address) { valid_ports.insert(address.port); },
           .on_address_released = [this](const SocketAddress& address) { valid_ports.erase(address.port); }}};
@@ -45,6 +45,20 @@ TEST_F(IceLiteAgentTest, IgnoresChecksWithWrongCredentials) {
   EXPECT_FALSE(SendCheck(1, true, "other:client"));
   EXPECT_FALSE(agent->GetSelectedAddress());
   EXPECT_THAT(valid_ports, testing::IsEmpty());
+}
+
+TEST_F(IceLiteAgentTest, AcceptsOnlyAuthenticResponsesToItsChecks) {
+  const auto send_response = [&](std::string_view password) {
+    const Bytes response = WriteBindingResponse({}, host.GetAddress(7000), password);
+    return agent->HandleMessage(*StunMessage::Parse(response), host.GetAddress(2), world.GetNow());
+  };
+  ASSERT_TRUE(SendCheck(1, true));
+  EXPECT_FALSE(send_response("client_secret"));
+  agent->SendLivenessCheck();
+  EXPECT_FALSE(send_response("secret"));
+  EXPECT_TRUE(send_response("client_secret"));
+  EXPECT_EQ(agent->GetSelectedAddress()->port, 1);
+  EXPECT_THAT(valid_ports, testing::ElementsAre(1));
 }
 
 TEST_F(IceLiteAgentTest, BoundsAddressesAndKeepsSelectedOne) {

@@ -26,6 +26,7 @@ enum class Attribute : uint16_t {
   kPriority = 0x0024,
   kUseCandidate = 0x0025,
   kFingerprint = 0x8028,
+  kIceControlled = 0x8029,
   kIceControlling = 0x802A,
 };
 
@@ -128,7 +129,9 @@ Bytes WriteBindingRequest(const StunBindingRequest& request, std::string_view pa
   Bytes message = StartMessage(StunType::kBindingRequest, request.transaction_id);
   AppendAttribute(message, Attribute::kUsername, AsBytes(request.username));
   AppendIntegerAttribute(message, Attribute::kPriority, kPeerReflexivePriority);
-  AppendIntegerAttribute(message, Attribute::kIceControlling, request.tie_breaker);
+  AppendIntegerAttribute(message,
+                         request.is_controlling ? Attribute::kIceControlling : Attribute::kIceControlled,
+                         request.tie_breaker);
   if (request.has_use_candidate) AppendAttribute(message, Attribute::kUseCandidate, {});
   FinishMessage(message, password);
   return message;

@@ -31,12 +31,13 @@ struct StunMessage {
   ByteView integrity;
 };
 
-// A connectivity check of a controlling agent (RFC 8445, section 7.2.2).
+// A connectivity check (RFC 8445, section 7.2.2).
 struct StunBindingRequest {
   StunTransactionId transaction_id{};
   std::string_view username;
   uint64_t tie_breaker = 0;
   bool has_use_candidate = false;
+  bool is_controlling = true;
 };
 
 Bytes WriteBindingRequest(const StunBindingRequest& request, std::string_view password);

@@ -25,6 +25,8 @@ class MediaConnection {
     return SendFrame(track_index, layer_index, frame, rtp_timestamp, std::nullopt);
   }
   virtual bool RequestKeyframe(int track_index, int layer_index) = 0;
+  // Asks the peer for a response, which advances `PathStatistics::last_receive_time`.
+  virtual void SendLivenessCheck() {}
   // Called when a stream is stopped because it overflows the path. Returns how long a composite must wait.
   virtual TimeDelta DrainPath() { return {}; }
 

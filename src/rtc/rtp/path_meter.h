@@ -22,6 +22,7 @@ struct PathStatistics {
   PacketCounts received;
   TimeDelta round_trip{};                      // The latest sample, or zero.
   std::optional<Timestamp> last_receive_time;  // Of any packet, if the transport measures it.
+  bool has_answered_liveness_check = false;
 };
 
 // Sums the RTCP report blocks and NACKs of one session. Any thread may call `GetStatistics`.

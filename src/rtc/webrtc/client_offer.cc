@@ -64,8 +64,8 @@ Result<std::unique_ptr<PeerConnection>> ClientOffer::AcceptAnswer(std::string_vi
   Result<NegotiatedSession> session = NegotiateAnswer(parameters_, *answer);
   if (!session) return session.GetError();
 
-  auto ice_agent = std::make_unique<IceClientAgent>(scheduler_, socket, credentials_.ufrag,
-                                                    answer->ice_credentials, answer->candidates);
+  auto ice_agent = std::make_unique<IceClientAgent>(scheduler_, socket, credentials_, answer->ice_credentials,
+                                                    answer->candidates);
   ice_agent->SetRoute(Registration([&socket] { socket.SetReceiver(nullptr); }));
   auto connection = std::make_unique<PeerConnection>(
       PeerConnection::Environment{scheduler_, socket, dtls_context_, counters}, *std::move(session),

@@ -11,7 +11,8 @@ namespace ronde {
 std::optional<std::string> ReadRecipientUfrag(ByteView datagram) {
   if (ClassifyDatagram(datagram) != DatagramKind::kStun) return std::nullopt;
   const std::optional<StunMessage> message = StunMessage::Parse(datagram);
-  return message ? std::optional<std::string>(message->recipient_ufrag) : std::nullopt;
+  if (!message || message->type == StunType::kBindingResponse) return std::nullopt;
+  return std::string(message->recipient_ufrag);
 }
 
 ConnectionTable::ConnectionTable(PeerConnection::Environment environment, RouteObserver on_route_changed)
@@ -45,7 +46,7 @@ std::unique_ptr<PeerConnection> ConnectionTable::CreateConnection(AnsweredOffer 
     if (on_route_changed_) on_route_changed_(address, false);
   };
   auto ice_agent =
-      std::make_unique<IceLiteAgent>(environment_.socket, offer.local_credentials, offer.remote_ufrag,
+      std::make_unique<IceLiteAgent>(environment_.socket, offer.local_credentials, offer.remote_credentials,
                                      IceLiteAgent::Callbacks{add_route, remove_route});
   ice_agent->SetRoute(Registration([this, ufrag = entry->first] { connections_by_ufrag_.erase(ufrag); }));
   auto owned_connection = std::make_unique<PeerConnection>(

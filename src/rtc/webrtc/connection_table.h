@@ -9,7 +9,7 @@
 
 namespace ronde {
 
-// The peer connections of one socket and thread. Routes a STUN message by its username, and any other
+// The peer connections of one socket and thread. Routes a STUN request by its username, and any other
 // datagram by a source address that a STUN check has validated.
 class ConnectionTable {
  public:
@@ -40,7 +40,7 @@ class ConnectionTable {
   boost::unordered_flat_map<SocketAddress, PeerConnection*, SocketAddressHash> connections_by_address_;
 };
 
-// Returns the local username fragment that `datagram` addresses, or nothing unless it is a STUN message.
+// Returns the local username fragment that `datagram` addresses, or nothing unless it is a STUN request.
 std::optional<std::string> ReadRecipientUfrag(ByteView datagram);
 
 }  // namespace ronde

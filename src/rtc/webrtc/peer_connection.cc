@@ -71,7 +71,12 @@ class PeerConnection::Implementation : private PacketSink {
   }
   Timestamp GetNow() const { return environment_.scheduler.GetNow(); }
   Timestamp GetLastReceiveTime() const { return last_receive_time_.load(std::memory_order_relaxed); }
+  bool HasStunResponse() const { return has_stun_response_.load(std::memory_order_relaxed); }
   bool IsConnected() const { return state_ == State::kConnected; }
+
+  void SendLivenessCheck() {
+    if (IsConnected()) ice_agent_->SendLivenessCheck();
+  }
 
   void SendFrames(std::span<OutgoingFrame> frames) {
     if (!IsConnected()) return;
@@ -189,6 +194,8 @@ class PeerConnection::Implementation : private PacketSink {
       return;
     }
     last_receive_time_.store(arrival_time, std::memory_order_relaxed);
+    if (message->type == StunType::kBindingResponse)
+      has_stun_response_.store(true, std::memory_order_relaxed);
     if (const Status status = dtls_.StartHandshake(now); !status) Close(status.GetError());
     ScheduleTimer();
   }
@@ -311,9 +318,10 @@ class PeerConnection::Implementation : private PacketSink {
   std::optional<RedundancyController> redundancy_controller_;
   int repetition_count_ = 0;
   DataRate link_rate_ = BandwidthEstimator::kInitialEstimate;
-  DataRate estimate_ = link_rate_;            // Without the redundancy.
-  std::atomic<Timestamp> last_receive_time_;  // Any thread may read it.
-  Timestamp expiry_time_;                     // Of the connection attempt, and then of the peer's consent.
+  DataRate estimate_ = link_rate_;               // Without the redundancy.
+  std::atomic<Timestamp> last_receive_time_;     // Any thread may read it.
+  std::atomic<bool> has_stun_response_ = false;  // Likewise.
+  Timestamp expiry_time_;                        // Of the connection attempt, and then of the peer's consent.
   Timer timer_;
 };
 
@@ -337,6 +345,7 @@ bool PeerConnection::IsConnected() const { return implementation_->IsConnected()
 PathStatistics PeerConnection::GetPathStatistics() const {
   PathStatistics statistics = implementation_->GetRtpSession().GetPathStatistics();
   statistics.last_receive_time = GetLastReceiveTime();
+  statistics.has_answered_liveness_check = implementation_->HasStunResponse();
   return statistics;
 }
 
@@ -376,6 +385,8 @@ bool PeerConnection::RequestKeyframe(int track_index, int layer_index) {
   implementation_->ScheduleMediaTimer();
   return was_sent;
 }
+
+void PeerConnection::SendLivenessCheck() { implementation_->SendLivenessCheck(); }
 
 void PeerConnection::SetPacingRate(DataRate rate) {
   implementation_->GetRtpSession().SetPacingRate(rate);

@@ -92,6 +92,7 @@ class PeerConnection final : public MediaConnection {
   static constexpr int kInputPrefetchStageCount = RtpSession::kInputPrefetchStageCount + 1;
   void PrefetchInput(std::optional<uint32_t> ssrc, int stage) const;
   bool RequestKeyframe(int track_index, int layer_index) override;
+  void SendLivenessCheck() override;
   void SetPacingRate(DataRate rate);
   void SetLargeFramePacing(int track_index, bool is_enabled) override;
 

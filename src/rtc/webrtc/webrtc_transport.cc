@@ -19,7 +19,7 @@ Result<AnsweredOffer> WebRtcTransport::AnswerOffer(std::string_view offer_sdp,
                             .fingerprint = dtls_context_.GetFingerprint()};
   NegotiatedSession session = NegotiateOffer(*offer, answer, scheduler_);
   std::string answer_sdp = WriteSessionDescription(answer, session.rtp_parameters.cname);
-  return AnsweredOffer{std::move(session), answer.ice_credentials, offer->ice_credentials.ufrag,
+  return AnsweredOffer{std::move(session), answer.ice_credentials, offer->ice_credentials,
                        std::move(answer_sdp)};
 }
 

@@ -16,7 +16,7 @@ namespace ronde {
 struct AnsweredOffer {
   NegotiatedSession session;
   IceCredentials local_credentials;
-  std::string remote_ufrag;
+  IceCredentials remote_credentials;
   std::string answer_sdp;
 };
 

@@ -53,6 +53,10 @@ bool ConnectionProxy::RequestKeyframe(int track_index, int layer_index) {
   return true;
 }
 
+void ConnectionProxy::SendLivenessCheck() {
+  if (IsConnected()) thread_->PostTask([connection = connection_] { connection->SendLivenessCheck(); });
+}
+
 void ConnectionProxy::SetLargeFramePacing(int track_index, bool is_enabled) {
   if (!IsConnected()) return;
   thread_->PostTask([connection = connection_, track_index, is_enabled] {

@@ -21,6 +21,7 @@ class ConnectionProxy final : public MediaConnection {
   bool SendFrame(int track_index, int layer_index, const FramePointer& frame, uint32_t rtp_timestamp,
                  std::optional<uint32_t> csrc) override;
   bool RequestKeyframe(int track_index, int layer_index) override;
+  void SendLivenessCheck() override;
   void SetLargeFramePacing(int track_index, bool is_enabled) override;
   DataRate GetBandwidthEstimate() const override { return estimate_; }
   void SetDesiredRate(DataRate rate) override;
