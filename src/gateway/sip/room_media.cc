@@ -120,7 +120,7 @@ Status RoomMedia::Negotiate(SipDescription remote, SdpRole role) {
 }
 
 void RoomMedia::UpdateParticipant() {
-  if (entry_) return;
+  if (entry_ || (record_.predates_restore && !is_started_)) return;
   if (!participant_) {
     Admission admission = record_.admission;
     if (record_.term == 0 && !has_joined_) {
@@ -259,7 +259,7 @@ void RoomMedia::HandleFrame(const ReceivedFrame& received) {
     received.frame->is_delayed =
         record_.camera_clock.AddFrame(received.rtp_timestamp, context_.scheduler.GetWallTime() - age);
   }
-  participant_->HandleFrame(received);
+  if (participant_) participant_->HandleFrame(received);
 }
 
 void RoomMedia::Start() {

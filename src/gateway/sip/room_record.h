@@ -4,10 +4,15 @@
 
 #include "call/edge/admission.h"
 #include "gateway/sip/camera_clock.h"
+#include "media/model/composite_time.h"
 #include "rtc/sip/rtp_channel.h"
 #include "rtc/sip/sip_dialog.h"
 
 namespace ronde {
+
+// A claim skips this many terms for each restore of the metadata store, whose backup lacks later takeovers.
+// The CSeq numbers suffice for 2,147 terms.
+inline constexpr uint32_t kTermsPerRestore = 64;
 
 // RFC 4028.
 struct SessionTimer {
@@ -52,6 +57,8 @@ struct RoomRecord {
   std::optional<Timestamp> claim_time;
   // Not serialized. If `AdvanceTerm` has skipped versions: the one that follows this copy's.
   std::optional<uint64_t> consecutive_sdp_version;
+  // Not serialized. The room may have hung up after the backup, so it enters the call only once it answers.
+  bool predates_restore = false;
 
   ParticipantId GetId() const { return admission.participant.id; }
   // Sets the SDP version of the next owner's first offer. Unless this is the previous owner's final record,
@@ -61,8 +68,18 @@ struct RoomRecord {
     constexpr uint64_t kSdpVersionsPerTerm = 1'000'000;
     const uint32_t term_count = new_term - std::exchange(term, new_term);
     if (!is_final_record)
-      consecutive_sdp_version = consecutive_sdp_version.value_or(origin.version) + term_count;
+      consecutive_sdp_version =
+          consecutive_sdp_version.value_or(origin.version) + term_count % kTermsPerRestore;
     origin.version += term_count * (is_final_record ? 1 : kSdpVersionsPerTerm);
+  }
+  // For a copy of unknown age. Composites follow the cluster's clock, so the room has seen no later frame.
+  void DiscardOutdatedState(WallTime now) {
+    const CaptureTime stored_time = composite_time.value_or(CaptureTime());
+    composite_time = AlignCompositeTime(std::max(stored_time, CaptureTime(now.time_since_epoch())),
+                                        GetCompositeRung(stored_time));
+    reported_video_status.clear();
+    standbys.clear();
+    sent_streams.clear();
   }
   void SkipSentStreamsAhead(TimeDelta duration) {
     for (auto entry = sent_streams.begin(); entry != sent_streams.end();)

@@ -5,7 +5,6 @@
 #include <ranges>
 
 #include "cluster/membership/rendezvous_hash.h"
-#include "media/model/composite_time.h"
 
 namespace ronde {
 namespace {
@@ -113,13 +112,7 @@ void RoomRecovery::HandleClaim(const NodeIdentity& owner, RoomRecord record,
 
 void RoomRecovery::RestoreRecord(const NodeIdentity& owner, RoomRecord record) {
   ScheduleScan(kScanDelay);
-  // The stored values are old. Composites follow the cluster's clock, so the room has seen no later frame.
-  const CaptureTime now(context_.scheduler.GetWallTime().time_since_epoch());
-  const CaptureTime stored_time = record.composite_time.value_or(CaptureTime());
-  record.composite_time = AlignCompositeTime(std::max(stored_time, now), GetCompositeRung(stored_time));
-  record.reported_video_status.clear();
-  record.standbys.clear();
-  record.sent_streams.clear();
+  record.DiscardOutdatedState(context_.scheduler.GetWallTime());
   const auto nodes =
       RankNodesByHash(context_.membership.GetSchedulableNodes(), GetRoomRecordKey(owner, record.GetId()));
   for (const NodeRecord* node : nodes | std::views::take(kRedundancy))

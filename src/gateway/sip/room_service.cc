@@ -20,7 +20,8 @@ uint64_t CreatePortSeed(const RoomContext& context, const KeyRing& key) {
 }  // namespace
 
 RoomService::RoomService(EdgeService& edge, MetadataStore& metadata_store, const RoomNetwork& network,
-                         KeyRing token_key, ShortPinStore& pin_store, WorkerPool& worker_pool)
+                         KeyRing token_key, ShortPinStore& pin_store, WorkerPool& worker_pool,
+                         RoomHandoff& handoff)
     : token_key_(std::move(token_key)),
       context_{edge.GetContext(),
                edge,
@@ -42,7 +43,7 @@ RoomService::RoomService(EdgeService& edge, MetadataStore& metadata_store, const
       record_store_(context_, token_key_),
       port_pool_(context_.scheduler, network, record_store_, CreatePortSeed(context_, token_key_)),
       standby_(
-          context_,
+          context_, handoff,
           [this](RoomRecord record, std::optional<NodeIdentity> relay_node, RtpPortPool::Reservation ports) {
             if (RoomSession* session = CreateSession(std::move(record)))
               session->TakeOver(relay_node, std::move(ports));

@@ -15,7 +15,7 @@ class RoomService {
  public:
   // The references must outlive this object.
   RoomService(EdgeService& edge, MetadataStore& metadata_store, const RoomNetwork& network, KeyRing token_key,
-              ShortPinStore& pin_store, WorkerPool& worker_pool);
+              ShortPinStore& pin_store, WorkerPool& worker_pool, RoomHandoff& handoff);
 
   // For a drain. Starts a batch of handovers, and returns the number of rooms that are still here.
   size_t MoveRooms();

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "cluster/membership/membership_keys.h"
 #include "gateway/sip/room_record_store.h"
 #include "media/model/composite_time.h"
 
@@ -21,11 +22,14 @@ constexpr TimeDelta kForwardInterval = 300ms;
 constexpr TimeDelta kPortShortageTimeout = 10s;
 // Twice the timeout of a StoreRoomRequest.
 constexpr TimeDelta kMaxMessageDelay = 1s;
+// An operator may raise the generation by any amount.
+constexpr uint32_t kMaxSkippedTermCount = 8 * kTermsPerRestore;
 
 }  // namespace
 
-RoomStandby::RoomStandby(const RoomContext& context, TakeOverCallback take_over)
+RoomStandby::RoomStandby(const RoomContext& context, RoomHandoff& handoff, TakeOverCallback take_over)
     : context_(context),
+      handoff_(handoff),
       take_over_(std::move(take_over)),
       claim_timer_(context.scheduler, [this] { ClaimOrphanedRooms(); }),
       expiry_timer_(context.scheduler,
@@ -51,6 +55,22 @@ RoomStandby::RoomStandby(const RoomContext& context, TakeOverCallback take_over)
       membership_observer_(
           context.membership.AddObserver({.on_view_changed = [this] { ClaimOrphanedRooms(); }})) {
   expiry_timer_.StartPeriodic(kRecordLifetime / 4);
+  for (RestoreRoomMessage& room : std::exchange(handoff_.rooms, {})) {
+    if (CountRestoresSince(room.owner) == 0) continue;
+    room.record.claim_revision = 0;  // The store reuses the revisions after its backup.
+    room.record.DiscardOutdatedState(context_.scheduler.GetWallTime());
+    RestoreRecord(std::move(room));
+  }
+}
+
+RoomStandby::~RoomStandby() {
+  for (auto& [participant_id, replica] : replicas_)
+    handoff_.rooms.push_back({replica.owner, std::move(replica.record)});
+}
+
+uint32_t RoomStandby::CountRestoresSince(const NodeIdentity& node) const {
+  const uint32_t generation = GetGeneration(context_.membership.GetSelf().identity.incarnation);
+  return generation - std::min(generation, GetGeneration(node.incarnation));
 }
 
 Status RoomStandby::StoreRecord(const NodeIdentity& owner, RoomRecord record) {
@@ -143,7 +163,9 @@ void RoomStandby::ClaimOrphanedRooms() {
       if (ForwardRecord(replica)) continue;
     }
     replica.is_claiming = true;
-    const RoomClaim claim{self, replica.record.term + 1};
+    const uint32_t skipped_term_count =
+        std::min(CountRestoresSince(replica.owner) * kTermsPerRestore, kMaxSkippedTermCount);
+    const RoomClaim claim{self, replica.record.term + 1 + skipped_term_count};
     batch.revisions[participant_id] = replica.record.claim_revision;
     batch.writes.push_back(
         {GetRoomClaimKey(participant_id), std::string(AsText(ClaimLayout::Serialize(claim)))});
@@ -191,6 +213,13 @@ void RoomStandby::HandleClaimResult(ParticipantId participant_id, Revision expec
   if ((stored.empty() ? 0 : stored.front().revision) == expected_revision) return;
   const Result<RoomClaim> claim =
       ClaimLayout::Deserialize<RoomClaim>(stored.empty() ? ByteView() : AsBytes(stored.front().value));
+  // The backup has an earlier claim than this copy knows, or none.
+  if (CountRestoresSince(replica.owner) > 0 &&
+      (stored.empty() ||
+       (claim && CountRestoresSince(claim->owner) > 0 && claim->term < replica.record.term))) {
+    replica.record.claim_revision = stored.empty() ? 0 : stored.front().revision;
+    return;
+  }
   if (!claim) {  // The call has ended.
     replicas_.erase(entry);
     return;
@@ -207,6 +236,7 @@ void RoomStandby::HandleClaimResult(ParticipantId participant_id, Revision expec
   replica.record.AdvanceTerm(claim->term, is_successor && previous_owner == replica.releasing_owner);
   replica.record.claim_revision = stored.front().revision;
   if (!is_winner) return;
+  replica.record.predates_restore = CountRestoresSince(previous_owner) > 0;
   Replica claimed = std::move(replicas_.extract(entry).mapped());
   context_.record_store.MoveRecord(claimed.record, previous_owner);
   take_over_(std::move(claimed.record), claimed.releasing_owner,

@@ -8,6 +8,11 @@
 
 namespace ronde {
 
+// The copies of a node's previous incarnation. A restore of the metadata store revokes all holders at once.
+struct RoomHandoff {
+  std::vector<RestoreRoomMessage> rooms;
+};
+
 // Holds the records of other nodes' rooms. When an owner is revoked, each of its standbys in turn tries a
 // compare-and-swap of the room's claim, for many rooms at once. The winner takes over. The others keep their
 // copy and treat the winner as the owner, so the room survives the winner's failure too. A standby claims
@@ -18,7 +23,8 @@ class RoomStandby {
   using TakeOverCallback = std::function<void(RoomRecord record, std::optional<NodeIdentity> relay_node,
                                               RtpPortPool::Reservation ports)>;
 
-  RoomStandby(const RoomContext& context, TakeOverCallback take_over);
+  RoomStandby(const RoomContext& context, RoomHandoff& handoff, TakeOverCallback take_over);
+  ~RoomStandby();
 
   size_t GetRecordCount() const { return replicas_.size(); }
 
@@ -44,6 +50,8 @@ class RoomStandby {
   Status StoreRecord(const NodeIdentity& owner, RoomRecord record);
   void HandleRelease(const NodeIdentity& owner, RoomRecord record);
   void RestoreRecord(RestoreRoomMessage message);
+  // Returns by how much the cluster generation has risen since `node` registered.
+  uint32_t CountRestoresSince(const NodeIdentity& node) const;
   bool IsClaimDue(Replica& replica);
   void AdvanceCompositeTime(Replica& replica) const;
   // Leaves a room for which this node has no ports to others. Returns false if none is expected to claim it.
@@ -55,6 +63,7 @@ class RoomStandby {
                          const std::vector<MetadataEntry>* response);
 
   const RoomContext& context_;
+  RoomHandoff& handoff_;
   const TakeOverCallback take_over_;
   std::map<ParticipantId, Replica> replicas_;
   Timer claim_timer_;

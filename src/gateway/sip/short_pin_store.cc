@@ -5,6 +5,7 @@
 #include "base/crypto/hmac.h"
 #include "base/crypto/secure_random.h"
 #include "base/record_format.h"
+#include "recording/catalog/catalog_format.h"
 
 namespace ronde {
 namespace {
@@ -18,6 +19,8 @@ constexpr int kMaxAttemptCount = 8;
 // A lookup is repeated after each concurrent wrong PIN in the cluster.
 constexpr int kMaxLookupAttemptCount = 20;
 constexpr size_t kMaxLookupCount = 1000;
+// No node repeats the issue of a PIN after this time.
+constexpr TimeDelta kMaxTombstoneLifetime = kMaxBackupAge;
 
 Error CreateBusyError() { return {ErrorCode::kUnavailable, "too many PINs are being checked: try again"}; }
 
@@ -52,6 +55,9 @@ std::string ComputeKey(std::string_view pin, std::string_view token_key) {
   return FormatKey(ComputeMac("short pin", AsBytes(pin), token_key));
 }
 
+// Its value is a ShortPinRecord without a call, so the same sweep deletes it.
+std::string GetTombstoneKey(const std::string& pin_key) { return pin_key + "/revoked"; }
+
 std::string ComputeRequestKey(const PinRequest& request, std::string_view token_key) {
   return FormatKey(ComputeMac("pin request", Serialize(request), token_key));
 }
@@ -63,8 +69,13 @@ std::string DerivePin(ByteView seed, size_t digit_count, std::string_view token_
 
 }  // namespace
 
-ShortPinStore::ShortPinStore(Scheduler& scheduler, MetadataStore& metadata_store, KeyRing token_key)
-    : scheduler_(scheduler), metadata_store_(metadata_store), token_key_(std::move(token_key)) {}
+ShortPinStore::ShortPinStore(Scheduler& scheduler, MetadataStore& metadata_store, KeyRing token_key,
+                             uint32_t cluster_generation, std::function<void(const PinChange&)> on_change)
+    : scheduler_(scheduler),
+      metadata_store_(metadata_store),
+      token_key_(std::move(token_key)),
+      cluster_generation_(cluster_generation),
+      on_change_(std::move(on_change)) {}
 
 void ShortPinStore::IssuePin(const PinRequest& request, WallTime expiry_time,
                              std::function<void(Result<IssuedPin>)> callback) {
@@ -86,6 +97,9 @@ void ShortPinStore::StorePin(const PinRequest& request, WallTime expiry_time, in
   if (!request.idempotency_key.empty())
     transaction.writes.push_back({ComputeRequestKey(request, current_key),
                                   PinRequestFormat::Encode({request.call_id, expiry_time, seed})});
+  const PinChange change{{.conditions = {{key}, {GetTombstoneKey(key)}}, .writes = transaction.writes},
+                         expiry_time};
+  transaction.conditions = {{GetTombstoneKey(key)}};
   std::map<std::string, std::string> token_keys_by_request_key;
   for (const std::string& token_key : token_key_.GetAcceptedKeys()) {
     transaction.conditions.push_back({ComputeKey(pin, token_key)});
@@ -98,6 +112,9 @@ void ShortPinStore::StorePin(const PinRequest& request, WallTime expiry_time, in
   metadata_store_.ExecuteTransaction(
       std::move(transaction),
       guard_.Bind([=, this, callback = std::move(callback)](const Result<MetadataResponse>& response) {
+        // After an unknown outcome, a repeated request can return this PIN.
+        if (response ? response->conditions_held : response.GetError().code != ErrorCode::kResourceExhausted)
+          on_change_(change);
         if (!response) return callback(response.GetError());
         DeleteExpiredPins(response->reads.front());
         if (response->conditions_held) return callback(IssuedPin{pin, expiry_time});
@@ -194,13 +211,47 @@ Result<CallId> ShortPinStore::DecodeCall(std::span<const std::vector<MetadataEnt
 }
 
 void ShortPinStore::RevokePin(std::string_view pin, std::function<void(Status)> callback) {
+  std::vector<std::string> pin_keys;
   MetadataTransaction transaction;
   for (const std::string& token_key : token_key_.GetAcceptedKeys())
-    transaction.writes.push_back({ComputeKey(pin, token_key)});
+    transaction.reads.push_back({pin_keys.emplace_back(ComputeKey(pin, token_key))});
   metadata_store_.ExecuteTransaction(
       std::move(transaction),
-      guard_.Bind([callback = std::move(callback)](const Result<MetadataResponse>& response) {
-        callback(response ? kOk : Status(response.GetError()));
+      guard_.Bind([this, pin_keys, callback = std::move(callback)](const Result<MetadataResponse>& response) {
+        if (!response) return callback(response.GetError());
+        WallTime expiry_time = scheduler_.GetWallTime() + kMaxTombstoneLifetime;
+        for (const std::vector<MetadataEntry>& entries : response->reads) {
+          if (entries.empty()) continue;
+          const Result<ShortPinRecord> record =
+              ShortPinFormat::Decode(entries.front().value, entries.front().key);
+          if (record) expiry_time = std::min(expiry_time, record->expiry_time);
+        }
+        StoreRevocation(pin_keys, expiry_time, callback);
+      }));
+}
+
+void ShortPinStore::StoreRevocation(const std::vector<std::string>& pin_keys, WallTime expiry_time,
+                                    std::function<void(Status)> callback) {
+  MetadataTransaction deletion;
+  for (const std::string& key : pin_keys) deletion.writes.push_back({key});
+  MetadataTransaction revocation = deletion;
+  for (const std::string& key : pin_keys)
+    revocation.writes.push_back({GetTombstoneKey(key), ShortPinFormat::Encode({"", expiry_time})});
+  const auto finish = [=, this, callback = std::move(callback)](bool has_tombstone,
+                                                                const Result<MetadataResponse>& response) {
+    on_change_({revocation, expiry_time, has_tombstone});
+    callback(response ? kOk : Status(response.GetError()));
+  };
+  const auto delete_keys = [this, deletion, finish] {
+    metadata_store_.ExecuteTransaction(deletion, guard_.Bind(std::bind_front(finish, false)));
+  };
+  // No node repeats an issue before the first restore.
+  if (cluster_generation_ == 0) return delete_keys();
+  metadata_store_.ExecuteTransaction(
+      revocation, guard_.Bind([delete_keys, finish](const Result<MetadataResponse>& response) {
+        // A full store accepts only deletions.
+        if (!response && response.GetError().code == ErrorCode::kResourceExhausted) return delete_keys();
+        finish(response.IsOk(), response);
       }));
 }
 

@@ -29,12 +29,23 @@ struct IssuedPin {
   WallTime expiry_time;
 };
 
+// The issue or revocation of a PIN. The transactions of one PIN can be repeated, in any order.
+struct PinChange {
+  MetadataTransaction transaction;
+  WallTime expiry_time;
+  bool is_applied = true;  // False if the store may lack part of it.
+
+  RONDE_SERIALIZE(transaction, expiry_time, is_applied)
+};
+
 // The PINs that a caller enters at the entry screen. Each is too short to carry its call, so it is a key of
 // the metadata store. The key is a MAC under the token key: the store shows no PIN, and a rotation revokes
 // all.
 class ShortPinStore {
  public:
-  ShortPinStore(Scheduler& scheduler, MetadataStore& metadata_store, KeyRing token_key);
+  ShortPinStore(
+      Scheduler& scheduler, MetadataStore& metadata_store, KeyRing token_key, uint32_t cluster_generation = 0,
+      std::function<void(const PinChange&)> on_change = [](const PinChange&) {});
 
   // Each callback runs once, unless this object is destroyed first.
   void IssuePin(const PinRequest& request, WallTime expiry_time,
@@ -63,11 +74,15 @@ class ShortPinStore {
   void StorePin(const PinRequest& request, WallTime expiry_time, int attempt_index,
                 std::map<std::string, Revision> expired_revisions,
                 std::function<void(Result<IssuedPin>)> callback);
+  void StoreRevocation(const std::vector<std::string>& pin_keys, WallTime expiry_time,
+                       std::function<void(Status)> callback);
   void DeleteExpiredPins(std::span<const MetadataEntry> entries);
 
   Scheduler& scheduler_;
   MetadataStore& metadata_store_;
   const KeyRing token_key_;
+  const uint32_t cluster_generation_;
+  const std::function<void(const PinChange&)> on_change_;
   // One runs at a time: of concurrent wrong PINs, only one could be counted.
   std::deque<Lookup> lookups_;
   CallbackGuard guard_;

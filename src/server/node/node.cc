@@ -27,7 +27,8 @@ Node::Node(NodeConfig config, ClusterKeyRings keys, NodeEnvironment environment)
       environment_(std::move(environment)),
       meeting_notes_(std::make_unique<MeetingNoteStore>(environment_.disk)),
       settings_files_(std::make_unique<SettingsFiles>(environment_.scheduler, environment_.disk)),
-      webhook_handoff_(std::make_unique<WebhookHandoff>()) {
+      webhook_handoff_(std::make_unique<WebhookHandoff>()),
+      room_handoff_(std::make_unique<RoomHandoff>()) {
   StartRegistration();
 }
 
@@ -55,7 +56,7 @@ void Node::StartRegistration() {
                 incarnation_ = std::make_unique<NodeIncarnation>(
                     config_, keys_, environment_, *messenger_, *membership_agent_,
                     membership_agent_->GetClusterClock(), *meeting_notes_, *settings_files_,
-                    *webhook_handoff_, [this](bool is_decommissioned) {
+                    *webhook_handoff_, *room_handoff_, [this](bool is_decommissioned) {
                       exit_ = is_decommissioned ? NodeExit::kDecommissioned : NodeExit::kDrained;
                       LeaveCluster();
                     });

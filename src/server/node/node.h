@@ -55,6 +55,7 @@ class MeetingNoteStore;
 class MembershipAgent;
 class Messenger;
 class NodeIncarnation;
+struct RoomHandoff;
 class SettingsFiles;
 struct WebhookHandoff;
 
@@ -93,6 +94,7 @@ class Node : public HttpService {
   const std::unique_ptr<MeetingNoteStore> meeting_notes_;
   const std::unique_ptr<SettingsFiles> settings_files_;
   const std::unique_ptr<WebhookHandoff> webhook_handoff_;
+  const std::unique_ptr<RoomHandoff> room_handoff_;
   std::unique_ptr<Messenger> messenger_;
   std::unique_ptr<MetadataStore> metadata_store_;
   std::unique_ptr<MembershipAgent> membership_agent_;

@@ -1,5 +1,6 @@
 #include "server/node/node_incarnation.h"
 
+#include "cluster/membership/membership_keys.h"
 #include "gateway/api/call_listing_route.h"
 #include "gateway/api/playback_routes.h"
 #include "gateway/api/recording_routes.h"
@@ -64,7 +65,8 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeyRings
                                  const NodeEnvironment& environment, Messenger& messenger,
                                  MembershipAgent& membership, ClusterClock& cluster_clock,
                                  MeetingNoteStore& meeting_notes, SettingsFiles& settings_files,
-                                 WebhookHandoff& webhook_handoff, std::function<void(bool)> on_drained)
+                                 WebhookHandoff& webhook_handoff, RoomHandoff& room_handoff,
+                                 std::function<void(bool)> on_drained)
     : environment_(environment),
       membership_(membership),
       call_history_(cluster_clock, messenger, membership, environment.disk,
@@ -102,7 +104,10 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeyRings
              &call_history_, config.mix_observer, &meeting_notes,
              std::bind_front(&EndedSessions::IsRefused, &controller_service_.GetEndedSessions())},
             overload_, environment.webrtc_transport, keys.token_key, config.turn),
-      pin_store_(cluster_clock, membership.GetMetadataStore(), keys.token_key),
+      pin_changes_(cluster_clock, messenger, membership, membership.GetMetadataStore(), environment.disk),
+      pin_store_(cluster_clock, membership.GetMetadataStore(), keys.token_key,
+                 GetGeneration(membership.GetSelf().identity.incarnation),
+                 std::bind_front(&PinChangeLog::AddChange, &pin_changes_)),
       cluster_survey_({environment.scheduler, messenger, membership, environment.counters},
                       {std::bind_front(&NodeIncarnation::GetNodeStatus, this),
                        std::bind_front(&ControllerService::ListActiveCalls, &controller_service_),
@@ -124,7 +129,7 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeyRings
   if (webhooks_) webhooks_->SetSettingsStore(controller_service_.GetSettingsStore());
   if (environment.room_network != nullptr)
     rooms_.emplace(edge_, membership.GetMetadataStore(), *environment.room_network, keys.token_key,
-                   pin_store_, environment.worker_pool);
+                   pin_store_, environment.worker_pool, room_handoff);
   call_routes_.AddRoutes(http_router_);
   cluster_routes_.AddRoutes(http_router_);
   AddCallListingRoute(http_router_, cluster_survey_, controller_service_.GetSettingsStore());

@@ -10,6 +10,7 @@
 #include "gateway/api/call_routes.h"
 #include "gateway/api/cluster_routes.h"
 #include "gateway/api/http_router.h"
+#include "gateway/sip/pin_change_log.h"
 #include "gateway/sip/room_service.h"
 #include "gateway/webhook/webhook_service.h"
 #include "gateway/whip/whip_service.h"
@@ -26,7 +27,8 @@ class NodeIncarnation {
   NodeIncarnation(const NodeConfig& config, const ClusterKeyRings& keys, const NodeEnvironment& environment,
                   Messenger& messenger, MembershipAgent& membership, ClusterClock& cluster_clock,
                   MeetingNoteStore& meeting_notes, SettingsFiles& settings_files,
-                  WebhookHandoff& webhook_handoff, std::function<void(bool is_decommissioned)> on_drained);
+                  WebhookHandoff& webhook_handoff, RoomHandoff& room_handoff,
+                  std::function<void(bool is_decommissioned)> on_drained);
 
   NodeDrain& GetDrain() { return drain_; }
   const HttpRouter& GetHttpRouter() const { return http_router_; }
@@ -55,6 +57,7 @@ class NodeIncarnation {
   ControllerService controller_service_;
   WhipService whip_service_;
   EdgeService edge_;
+  PinChangeLog pin_changes_;
   ShortPinStore pin_store_;
   std::optional<RoomService> rooms_;
   ClusterSurvey cluster_survey_;

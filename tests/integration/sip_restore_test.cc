@@ -1,0 +1,132 @@
+// Rooms and short PINs after a restore of the metadata store.
+
+#include "cluster/membership/membership_keys.h"
+#include "tests/integration/api_test_support.h"
+#include "tests/integration/sip_room_test_support.h"
+
+namespace ronde::tools {
+namespace {
+
+class SipRestoreTest : public ApiTest {
+ protected:
+  void SaveBackup() {
+    world_.RunFor(1s);
+    backup_ = world_.GetMetadataService().ReadRange({"", true});
+  }
+  // The nodes keep running.
+  void RestoreBackup() {
+    world_.RunFor(2s);
+    simulation::SimulatedMetadataService& metadata = world_.GetMetadataService();
+    for (int index = 0; index < kWorkloadControlHostCount; ++index) cluster_.KillControlHost(index);
+    std::map<std::string, std::optional<std::string>> values;
+    for (const MetadataEntry& entry : metadata.ReadRange({"", true})) values.try_emplace(entry.key);
+    for (const MetadataEntry& entry : backup_) {
+      if (!entry.key.starts_with("/ronde/membership/nodes/")) values[entry.key] = entry.value;
+    }
+    values[std::string(kClusterGenerationKey)] = std::to_string(++generation_);
+    for (const auto& [key, value] : values)
+      ASSERT_TRUE(metadata.ApplyTransaction({.writes = {{key, value}}}));
+    for (int index = 0; index < kWorkloadControlHostCount; ++index)
+      ASSERT_TRUE(cluster_.RestartControlHost(index));
+    world_.RunFor(6s);
+  }
+  ScriptedRoom& DialRoom() {
+    ScriptedRoom& room = rooms_.emplace_back(world_, cluster_, CreateSdp());
+    // RFC 3261, section 12.2.2.
+    room.select_status = [last_number = uint32_t{0}](const SipMessage& request) mutable {
+      last_number = std::max(last_number, request.sequence_number);
+      return request.sequence_number < last_number ? 500 : 200;
+    };
+    EXPECT_EQ(room.Dial(0, "call").status, 200);
+    room.StartCamera();
+    return room;
+  }
+  void RestartAllNodes() {
+    for (int index = 0; index < kNodeCount; ++index) cluster_.KillNode(index);
+    for (int index = 0; index < kNodeCount; ++index)
+      ASSERT_TRUE(cluster_.RestartNode(index, EventDisk::kKept));
+    world_.RunFor(6s);
+  }
+  void ExpectVideoInAllRooms() {
+    for (ScriptedRoom& room : rooms_) room.frames.clear();
+    world_.RunFor(1s);
+    for (const ScriptedRoom& room : rooms_)
+      EXPECT_GT(std::ranges::count_if(
+                    room.frames,
+                    [](const ReceivedFrame& received) { return !IsAudioCodec(received.frame->codec); }),
+                10);
+  }
+  std::string IssuePin(const CallId& call_id) {
+    return std::string(RequestJson("POST", "/v1/sip/pins", fmt::format(R"({{"call_id": "{}"}})", call_id))
+                           .at("pin")
+                           .as_string());
+  }
+  void ExpectAdmission(const std::string& pin, const CallId& call_id, bool is_admitted) {
+    rooms_.emplace_back(world_, cluster_, CreateSdp()).Dial(1, call_id, [&](SipMessage& invite) {
+      invite.request_uri.text = fmt::format("sip:*{}@node", pin);
+    });
+    world_.RunFor(1s);
+    RequestJson("GET", "/v1/calls/" + call_id, "", is_admitted ? 200 : 404);
+  }
+
+  std::deque<ScriptedRoom> rooms_;
+  std::vector<MetadataEntry> backup_;
+  int generation_ = 0;
+};
+
+TEST_F(SipRestoreTest, ResumesRoomsThatDialledOrMovedAfterTheBackup) {
+  DialRoom();
+  world_.RunFor(1s);
+  RestartAllNodes();
+  DialRoom();
+  SaveBackup();
+  DialRoom();
+  world_.RunFor(1s);
+  for (int restart_count = 0; restart_count < 3; ++restart_count) RestartAllNodes();
+  DialRoom();
+  for (int restore_count = 0; restore_count < 2; ++restore_count) {
+    for (ScriptedRoom& room : rooms_) room.requests.clear();
+    RestoreBackup();
+    ExpectVideoInAllRooms();
+    for (const ScriptedRoom& room : rooms_) EXPECT_EQ(room.CountRequests("INVITE"), 1);
+  }
+}
+
+TEST_F(SipRestoreTest, RoomThatHungUpAfterTheBackupDoesNotEnterTheCall) {
+  ScriptedRoom& room = DialRoom();
+  SaveBackup();
+  ASSERT_EQ(room.SendRequest(room.CreateRequest("BYE")).status, 200);
+  room.admitted_node = SocketAddress();
+  world_.RunFor(30s);
+  events_.clear();
+  RestoreBackup();
+  world_.RunFor(60s);
+  EXPECT_THAT(events_, testing::IsEmpty());
+}
+
+TEST_F(SipRestoreTest, KeepsIssuesAndRevocationsOfShortPins) {
+  const std::string earlier_pin = IssuePin("earlier");
+  SaveBackup();
+  const std::string later_pin = IssuePin("later");
+  const std::string kept_pin = IssuePin("kept");
+  for (const std::string& pin : {earlier_pin, later_pin}) RequestJson("DELETE", "/v1/sip/pins/" + pin);
+  RestoreBackup();
+  ExpectAdmission(earlier_pin, "earlier", false);
+  ExpectAdmission(later_pin, "later", false);
+  ExpectAdmission(kept_pin, "kept", true);
+}
+
+TEST_F(SipRestoreTest, RestartDoesNotReturnPinThatWasRevokedAfterTheRestore) {
+  const std::array pins = {IssuePin("call"), IssuePin("call")};
+  RestoreBackup();
+  for (const bool is_full : {true, false}) {
+    world_.GetMetadataService().SetFull(is_full);
+    RequestJson("DELETE", "/v1/sip/pins/" + pins.at(is_full ? 0 : 1));
+  }
+  world_.RunFor(2s);
+  RestartAllNodes();
+  for (const std::string& pin : pins) ExpectAdmission(pin, "call", false);
+}
+
+}  // namespace
+}  // namespace ronde::tools
