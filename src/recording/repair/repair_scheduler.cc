@@ -151,7 +151,7 @@ void RepairScheduler::QueueDueJobs() {
       continue;
     }
     job.is_queued = true;
-    inspections_.jobs.emplace(-CountFailedNodes(recording_id), recording_id);
+    inspections_.jobs.insert(MakeJobKey(recording_id));
   }
   if (!waiting_jobs_.empty()) due_timer_.StartNoLaterThan(waiting_jobs_.begin()->first);
   StartJobs(inspections_);
@@ -160,7 +160,7 @@ void RepairScheduler::QueueDueJobs() {
 void RepairScheduler::StartJobs(Queue& queue) {
   if (context_.scheduler.GetNow() - queue.read_time > kMaxRecordAge) {
     for (const auto& entry : std::exchange(queue.records, {}))
-      queue.jobs.emplace(-CountFailedNodes(entry.first), entry.first);
+      queue.jobs.insert(MakeJobKey(entry.first));
   }
   while (!queue.records.empty() && queue.running_count < queue.max_running_count) {
     auto record = queue.records.extract(queue.records.begin());
@@ -182,7 +182,7 @@ void RepairScheduler::StartJobs(Queue& queue) {
 
   std::vector<RecordingId> recording_ids;
   while (!queue.jobs.empty() && recording_ids.size() < 4 * queue.max_running_count) {
-    recording_ids.push_back(queue.jobs.extract(queue.jobs.begin()).value().second);
+    recording_ids.push_back(queue.jobs.extract(queue.jobs.begin()).value().recording_id);
     // This attempt covers the requests so far.
     jobs_.at(recording_ids.back()).due_time.reset();
   }
@@ -203,6 +203,10 @@ Task<std::vector<Result<StoredRecording>>> RepairScheduler::ReadRecords(
       TimeDelta(1s) * std::ssize(context_.membership.GetLiveNodes()) / kMaxClusterReadsPerSecond;
   co_await read_pacer_.WaitForTurn(interval * std::ssize(recording_ids), interval * kReadBurstCount);
   co_return co_await context_.catalog.ReadRecordings(recording_ids);
+}
+
+RepairScheduler::JobKey RepairScheduler::MakeJobKey(const RecordingId& recording_id) const {
+  return {-CountFailedNodes(recording_id), -GetCreationTime(recording_id).time_since_epoch(), recording_id};
 }
 
 int RepairScheduler::CountFailedNodes(const RecordingId& recording_id) const {
@@ -238,7 +242,7 @@ void RepairScheduler::FinishJob(const RecordingId& recording_id, const RepairRes
   job.reporting_node = result.reporting_node;
   if (result.is_healthy || has_progressed) job.failed_attempt_count = 0;
   if (result.needs_copying) {
-    repairs_.jobs.emplace(-CountFailedNodes(recording_id), recording_id);
+    repairs_.jobs.insert(MakeJobKey(recording_id));
     return StartJobs(repairs_);
   }
   job.is_queued = false;

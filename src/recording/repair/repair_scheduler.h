@@ -39,11 +39,19 @@ class RepairScheduler {
     size_t missing_copy_count = 0;
     std::optional<NodeId> reporting_node;
   };
+  // The recordings with the fewest copies go first. Among those the newest do, because a restored catalog
+  // lacks them, and they may be waiting to continue.
+  struct JobKey {
+    int negated_failed_node_count = 0;
+    TimeDelta negated_creation_time{};
+    RecordingId recording_id;
+
+    auto operator<=>(const JobKey&) const = default;
+  };
   struct Queue {
     const bool may_copy;
     const size_t max_running_count;
-    // By the negated number of failed nodes, so that the recordings with the fewest copies go first.
-    std::set<std::pair<int, RecordingId>> jobs;
+    std::set<JobKey> jobs;
     // The records of jobs that are about to run.
     std::map<RecordingId, Result<StoredRecording>> records;
     Timestamp read_time;
@@ -59,6 +67,7 @@ class RepairScheduler {
   void StartJobs(Queue& queue);
   Task<std::vector<Result<StoredRecording>>> ReadRecords(std::vector<RecordingId> recording_ids);
   void FinishJob(const RecordingId& recording_id, const RepairResult& result);
+  JobKey MakeJobKey(const RecordingId& recording_id) const;
   int CountFailedNodes(const RecordingId& recording_id) const;
   bool ShouldDefer(const RecordingId& recording_id, const RepairJob& job) const;
 

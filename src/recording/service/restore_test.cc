@@ -117,6 +117,21 @@ TEST_F(RestoreTest, ContinuesRecordingThatWaitedAtTheBackupInNewLedger) {
   EXPECT_GE(GetTimeline(id)->segments.back().index, kMaxLedgerSegments);
 }
 
+TEST_F(RestoreTest, ReturnsNewestRecordingBeforeMostOlderOnes) {
+  std::vector<RecordingId> older_ids(3000);
+  for (size_t index = 0; index < older_ids.size(); ++index)
+    older_ids[index] = cluster.StartRecording(0, "daily-" + std::to_string(index));
+  world.RunFor(1s);
+  const RecordingId newest_id = cluster.StartRecording(0, "weekly");
+  world.RunFor(1s);
+  cluster.RestoreBackup(backup);
+  const auto is_in_catalog = [&](const RecordingId& id) {
+    return !world.GetMetadataService().ReadRange({GetRecordKey(id)}).empty();
+  };
+  ASSERT_TRUE(world.RunUntil([&] { return is_in_catalog(newest_id); }, 60s));
+  EXPECT_LT(std::ranges::count_if(older_ids, is_in_catalog), std::ssize(older_ids) / 2);
+}
+
 TEST_F(RestoreTest, ReservesLedgerOfWhichOnlyFilesRemain) {
   const RecordingId id = cluster.StartRecording(0);
   // As release 0.2.0 stored a recording without segments.
