@@ -14,6 +14,12 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: Most nodes reach no majority of the monitors. New encodes are refused, and none fails over.
+      - alert: RondeEtcdUnreachable
+        expr: avg(ronde_reaches_etcd) < 0.5
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: etcd answers less than half of the nodes. No recording starts, and no encode fails over.
       - alert: RondeNodeDetached
         expr: ronde_is_detached == 1
         for: 1m

@@ -91,5 +91,17 @@ TEST_F(MetricsTest, FollowsRecordedCallAndItsRepair) {
   EXPECT_EQ(SumSeries("ronde_degraded_recordings", 2), 0);
 }
 
+TEST_F(MetricsTest, ShowsAnOutageOfEtcdWhileTheMonitorsAnswer) {
+  for (const bool is_available : {true, false, true}) {
+    world_.GetMetadataService().SetAvailable(is_available);
+    world_.RunFor(5s);
+    for (int sample_index = 0; sample_index < 20; ++sample_index) {
+      world_.RunFor(300ms);
+      EXPECT_EQ(SumSeries("ronde_reaches_etcd"), is_available ? kNodeCount : 0);
+      EXPECT_EQ(SumSeries("ronde_reaches_monitors"), kNodeCount);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace ronde::tools

@@ -49,6 +49,7 @@ class MembershipAgent : public Membership {
 
   // The store for the roles of the registered node, whose failures detach it.
   MetadataStore& GetMetadataStore() { return *metadata_access_; }
+  bool IsMetadataStoreReachable() const { return metadata_access_->IsStoreReachable(); }
 
   const NodeRecord& GetSelf() const override;
   const std::vector<NodeRecord>& GetLiveNodes() const override;

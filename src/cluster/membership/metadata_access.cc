@@ -87,6 +87,10 @@ TimeDelta MetadataAccess::GetIdleProbeInterval() const {
   return std::max(kMinIdleProbeInterval, kIdleProbeIntervalPerNode * std::ssize(membership_.GetLiveNodes()));
 }
 
+bool MetadataAccess::IsStoreReachable() const {
+  return scheduler_.GetNow() < success_time_ + 2 * GetIdleProbeInterval();
+}
+
 void MetadataAccess::ProbeIfIdle() {
   const TimeDelta interval = GetIdleProbeInterval();
   if (scheduler_.GetNow() < success_time_ + interval) return idle_timer_.StartAt(success_time_ + interval);

@@ -24,6 +24,8 @@ class MetadataAccess final : public MetadataStore {
 
   // Call on any other sign that the store is unreachable.
   void CheckAccess();
+  // False once the store has answered nothing for two intervals of the idle probe.
+  bool IsStoreReachable() const;
 
  private:
   void RecordOutcome(const Result<MetadataResponse>& response);

@@ -47,7 +47,7 @@ class NodeIncarnation {
   NodeStatus GetNodeStatus() const;
 
   const NodeEnvironment& environment_;
-  Membership& membership_;
+  MembershipAgent& membership_;
   CallHistory call_history_;
   OverloadControl overload_;
   StreamRouter stream_router_;

@@ -33,7 +33,7 @@ void AddSubscriptions(MetricsPage& page, const EdgeService& edge) {
 
 }  // namespace
 
-HttpResponse CollectMetrics(const NodeStatus& status, const Membership& membership, const EdgeService& edge,
+HttpResponse CollectMetrics(const NodeStatus& status, const MembershipAgent& membership, const EdgeService& edge,
                             const OverloadControl& overload, const NodeEnvironment& environment) {
   MetricsPage page;
   const NodeRecord& self = membership.GetSelf();
@@ -41,6 +41,7 @@ HttpResponse CollectMetrics(const NodeStatus& status, const Membership& membersh
                 {{"node_id", std::to_string(ToInteger(status.node_id))}, {"zone", self.zone}});
   page.AddGauge("has_lease", status.has_lease ? 1 : 0);
   page.AddGauge("reaches_monitors", membership.IsControlPlaneReachable() ? 1 : 0);
+  page.AddGauge("reaches_etcd", membership.IsMetadataStoreReachable() ? 1 : 0);
   page.AddGauge("is_detached", membership.FindNode(status.node_id)->is_detached ? 1 : 0);
   page.AddGauge("live_nodes", static_cast<double>(membership.GetLiveNodes().size()));
   page.AddGauge("encoder_slots", self.encoder_slots);

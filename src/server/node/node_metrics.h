@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cluster/membership/membership_agent.h"
 #include "gateway/api/cluster_survey.h"
 #include "server/node/node.h"
 
@@ -10,7 +11,7 @@ class OverloadControl;
 
 // Returns the response to GET /metrics (docs/operate/monitoring.md). No label holds the ID of a call or
 // participant.
-HttpResponse CollectMetrics(const NodeStatus& status, const Membership& membership, const EdgeService& edge,
+HttpResponse CollectMetrics(const NodeStatus& status, const MembershipAgent& membership, const EdgeService& edge,
                             const OverloadControl& overload, const NodeEnvironment& environment);
 
 }  // namespace ronde
