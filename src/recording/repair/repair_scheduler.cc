@@ -159,8 +159,7 @@ void RepairScheduler::QueueDueJobs() {
 
 void RepairScheduler::StartJobs(Queue& queue) {
   if (context_.scheduler.GetNow() - queue.read_time > kMaxRecordAge) {
-    for (const auto& entry : std::exchange(queue.records, {}))
-      queue.jobs.insert(MakeJobKey(entry.first));
+    for (const auto& entry : std::exchange(queue.records, {})) queue.jobs.insert(MakeJobKey(entry.first));
   }
   while (!queue.records.empty() && queue.running_count < queue.max_running_count) {
     auto record = queue.records.extract(queue.records.begin());

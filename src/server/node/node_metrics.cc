@@ -33,8 +33,9 @@ void AddSubscriptions(MetricsPage& page, const EdgeService& edge) {
 
 }  // namespace
 
-HttpResponse CollectMetrics(const NodeStatus& status, const MembershipAgent& membership, const EdgeService& edge,
-                            const OverloadControl& overload, const NodeEnvironment& environment) {
+HttpResponse CollectMetrics(const NodeStatus& status, const MembershipAgent& membership,
+                            const EdgeService& edge, const OverloadControl& overload,
+                            const NodeEnvironment& environment) {
   MetricsPage page;
   const NodeRecord& self = membership.GetSelf();
   page.AddGauge("node_info", 1,

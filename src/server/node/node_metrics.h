@@ -11,7 +11,8 @@ class OverloadControl;
 
 // Returns the response to GET /metrics (docs/operate/monitoring.md). No label holds the ID of a call or
 // participant.
-HttpResponse CollectMetrics(const NodeStatus& status, const MembershipAgent& membership, const EdgeService& edge,
-                            const OverloadControl& overload, const NodeEnvironment& environment);
+HttpResponse CollectMetrics(const NodeStatus& status, const MembershipAgent& membership,
+                            const EdgeService& edge, const OverloadControl& overload,
+                            const NodeEnvironment& environment);
 
 }  // namespace ronde
