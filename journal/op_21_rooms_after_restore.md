@@ -6,6 +6,6 @@ Found by a model tester. A room that dialled after the backup got no re-INVITE, 
 
 **Fix.** A standby passes its copies to the node's next incarnation. A claim skips 64 terms per restore, so any copy exceeds the room's last CSeq. Such a room enters the call only once it has answered.
 
-**Tests.** `SipRestoreTest.ResumesRoomsThatDialledOrMovedAfterTheBackup` fails without the fix. `RoomThatHungUpAfterTheBackupDoesNotEnterTheCall` does not, so the false webhooks are not reproduced. On real nodes the re-INVITEs came after 0.3 to 0.4 s.
+**Tests.** `SipRestoreTest.ResumesRoomsThatDialledOrMovedAfterTheBackup` and `RoomThatHungUpAfterTheBackupDoesNotEnterTheCall`, which fail without the fix. On real nodes the re-INVITEs came after 0.3 to 0.4 s.
 
 **Limits.** The copies are in memory: a room that the backup lacks is lost if it has no standby, or both restart during the restore. One with over 64 takeovers since the backup can still get too low a CSeq.

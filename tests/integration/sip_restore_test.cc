@@ -41,10 +41,9 @@ class SipRestoreTest : public ApiTest {
     room.StartCamera();
     return room;
   }
-  void RestartAllNodes() {
+  void RestartAllNodes(EventDisk disk = EventDisk::kKept) {
     for (int index = 0; index < kNodeCount; ++index) cluster_.KillNode(index);
-    for (int index = 0; index < kNodeCount; ++index)
-      ASSERT_TRUE(cluster_.RestartNode(index, EventDisk::kKept));
+    for (int index = 0; index < kNodeCount; ++index) ASSERT_TRUE(cluster_.RestartNode(index, disk));
     world_.RunFor(6s);
   }
   void ExpectVideoInAllRooms() {
@@ -97,6 +96,8 @@ TEST_F(SipRestoreTest, RoomThatHungUpAfterTheBackupDoesNotEnterTheCall) {
   SaveBackup();
   ASSERT_EQ(room.SendRequest(room.CreateRequest("BYE")).status, 200);
   room.admitted_node = SocketAddress();
+  // No node remembers the end of the session, as after its expiry.
+  RestartAllNodes(EventDisk::kEmpty);
   world_.RunFor(30s);
   events_.clear();
   RestoreBackup();
