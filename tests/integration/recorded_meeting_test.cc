@@ -40,6 +40,14 @@ class RecordedMeetingTest : public ApiTest {
     participant.SendMessage(R"({"type": "leave"})");
     world_.RunFor(duration);
   }
+  ScriptedParticipant& JoinAsHost() {
+    return JoinWithClaims(
+        {.identity = "host", .expiry_time = client_host_.GetWallTime() + 1h, .can_record = true}, edge_index_);
+  }
+  static void SetRecording(ScriptedParticipant& participant, bool is_enabled) {
+    participant.SendMessage(fmt::format(R"({{"type": "recording", "enabled": {}}})", is_enabled));
+  }
+  size_t CountActiveRecordings() { return GetMetadata().ReadRange({"active-recordings/", true}).size(); }
   bool IsToldOfRecording(const ScriptedParticipant& participant) {
     return participant.FindLastMessage("call").at("recording").as_bool();
   }
@@ -167,6 +175,60 @@ TEST_F(RecordedMeetingTest, DelayedStartHasNoEffectAfterStop) {
     RequestJson("POST", StartRecording() + "/stop");
     world_.RunFor(5s);
     ASSERT_EQ(GetMetadata().ReadRange({"active-recordings/", true}).size(), 0) << "round=" << round;
+  }
+}
+
+TEST_F(RecordedMeetingTest, StartThatWaitsForTheControllerHasNoEffectAfterStopOrEnd) {
+  Join("alice", edge_index_);
+  for (const bool is_end : {false, true}) {
+    const std::string path = StartRecording();
+    world_.RunFor(3s);
+    const auto send_request = [&](int node_index, const std::string& target, const std::string& body) {
+      client_host_.SendHttpRequest(cluster_.GetEndpoints().http_addresses.at(node_index),
+                                   {"POST", target, "Bearer " + cluster_.GetEndpoints().keys.api_key, body},
+                                   20s, [](const auto&) {});
+      world_.RunFor(150ms);
+    };
+    cluster_.SetNodePaused(controller_index_, true);
+    send_request(edge_index_, "/v1/recordings", R"({"call_id": "call"})");
+    send_request(api_node_index_, is_end ? "/v1/calls/call/end" : path + "/stop", "");
+    cluster_.SetNodePaused(controller_index_, false);
+    world_.RunFor(15s);
+    EXPECT_EQ(CountActiveRecordings(), 0) << "is_end=" << is_end;
+  }
+}
+
+TEST_F(RecordedMeetingTest, DelayedStartOfParticipantHasNoEffectAfterStop) {
+  ScriptedParticipant& host = JoinAsHost();
+  const std::string path = StartRecording();
+  cluster_.SetNodePaused(controller_index_, true);
+  SetRecording(host, true);
+  world_.RunFor(200ms);
+  RequestJson("POST", path + "/stop");
+  cluster_.SetNodePaused(controller_index_, false);
+  world_.RunFor(5s);
+  EXPECT_EQ(CountActiveRecordings(), 0);
+}
+
+TEST_F(RecordedMeetingTest, StartOfLeavingParticipantDoesNotWaitForNextMeeting) {
+  ScriptedParticipant& host = JoinAsHost();
+  cluster_.SetNodePaused(controller_index_, true);
+  SetRecording(host, true);
+  Leave(host, 300ms);
+  cluster_.SetNodePaused(controller_index_, false);
+  world_.RunFor(20s);
+  EXPECT_EQ(CountActiveRecordings(), 0);
+  EXPECT_FALSE(IsToldOfRecording(Join("stranger", edge_index_)));
+}
+
+TEST_F(RecordedMeetingTest, LastRequestOfParticipantDecides) {
+  ScriptedParticipant& host = JoinAsHost();
+  for (const bool is_enabled : {false, true, true, false}) {
+    SetRecording(host, !is_enabled);
+    SetRecording(host, is_enabled);
+    world_.RunFor(15s);
+    EXPECT_EQ(CountActiveRecordings(), is_enabled ? 1 : 0);
+    EXPECT_EQ(IsToldOfRecording(host), is_enabled);
   }
 }
 

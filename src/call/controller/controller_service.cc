@@ -76,7 +76,7 @@ ControllerService::ControllerService(const ControllerContext& context, Recording
   registrations_.push_back(messenger.RegisterRequestHandler<SetRecordingRequest>(
       [this](const MessageSender& sender, const SetRecordingRequest& request, const auto& responder) {
         if (const Status status = CheckEdge(sender); !status) return responder(status);
-        SetRecording(request, responder);
+        recording_requests_.AddRequest(request, responder);
       }));
   registrations_.push_back(messenger.RegisterRequestHandler<CallEdgesRequest>(
       [this](const MessageSender&, const CallEdgesRequest& request, const auto& responder) {
@@ -221,15 +221,6 @@ void ControllerService::HandleReport(NodeIdentity edge_node, EdgeReport report,
       controller->ApplySettings(*settings);
   }
   controller->HandleReport(edge_node, std::move(report), responder);
-}
-
-void ControllerService::SetRecording(const SetRecordingRequest& request,
-                                     const std::function<void(Status)>& responder) {
-  if (!request.is_enabled)
-    return recording_service_.StopCallRecording(request.call_id, StopReason::kRequested, responder);
-  recording_service_.StartRecording(request.call_id, [responder](const Result<RecordingSummary>& summary) {
-    responder(summary ? Status(kOk) : summary.GetError());
-  });
 }
 
 void ControllerService::RunMaintenance() {

@@ -7,6 +7,7 @@
 #include "call/controller/call_placer.h"
 #include "call/controller/edge_coverage.h"
 #include "call/controller/meeting_note_holder.h"
+#include "call/controller/recording_request_queue.h"
 #include "call/controller/recording_supervisors.h"
 #include "call/controller/settings_restore.h"
 #include "call/controller/slot_shortage.h"
@@ -48,7 +49,6 @@ class ControllerService {
   void DescribeCall(const DescribeCallRequest& request, Timestamp deadline,
                     const Messenger::ResponseCallback<DescribeCallRequest>& responder);
   void ReadStoredCall(const CallId& call_id, const Messenger::ResponseCallback<StoredCallRequest>& responder);
-  void SetRecording(const SetRecordingRequest& request, const std::function<void(Status)>& responder);
   void RunMaintenance();
 
   SlotShortage slot_shortage_;
@@ -62,6 +62,7 @@ class ControllerService {
   Task<Status> settings_restore_ = RestoreSettings(context_, settings_store_);
   MeetingNoteHolder meeting_note_holder_{context_, recording_service_, settings_store_};
   RecordingSupervisors recordings_{context_, recording_service_, settings_store_, observer_};
+  RecordingRequestQueue recording_requests_{recording_service_};
   std::map<CallId, CallController> controllers_;
   CallPlacer placer_{context_};
   EdgeCoverage edge_coverage_{context_};

@@ -72,6 +72,13 @@ void MeetingBinding::Update(const RecordingRecord* record, MeetingTracker& track
     max_join_time_ = pending_stop_->empty_time +
                      (pending_stop_->reason == StopReason::kParticipantsLeft ? kRejoinTimeout : 0s);
   }
+  // A participant's start is bound at once, and can be stored after the last leave.
+  if (!is_in_progress_ && !pending_stop_ && record != nullptr && record->meeting_time == record->start_time &&
+      !record->video_start_time) {
+    const MeetingTracker::Interval* interval = tracker.FindFirstMeeting(record->start_time - kRejoinTimeout);
+    if (interval != nullptr && interval->end && interval->first_join_time <= record->start_time)
+      SetMeetingEnd(*interval);
+  }
   if (!tracker.IsOccupied()) return;
   const bool is_recorded = is_in_progress_ || IsRecordedMeeting(*tracker.GetMeeting(), record);
   has_had_newcomers_ = !is_recorded;

@@ -102,8 +102,10 @@ struct SetRecordingRequest {
 
   CallId call_id;
   bool is_enabled = false;
+  // When the edge received it. Absent in release 0.2.0.
+  std::optional<WallTime> time;
 
-  RONDE_SERIALIZE(call_id, is_enabled)
+  RONDE_SERIALIZE(call_id, is_enabled, time)
 };
 
 struct RosterPage {

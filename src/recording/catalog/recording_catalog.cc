@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/hash.h"
+#include "base/serialization.h"
 
 namespace ronde {
 namespace {
@@ -17,9 +18,19 @@ constexpr int kMaxConflictCount = 16;
 constexpr size_t kMaxCachedPageCount = 16;
 // Calls share the fences, which are never deleted. With fewer, more starts conflict with another call's stop.
 constexpr uint64_t kStartFenceCount = 256;
+// Likewise. A start fails if another call's stop overwrites its marker meanwhile.
+constexpr uint64_t kStopMarkerCount = 4096;
 
 std::string GetFenceKey(const CallId& call_id) {
   return fmt::format("{}{}", kStartFencePrefix, ComputeHash(AsBytes(call_id)) % kStartFenceCount);
+}
+
+std::string GetStopMarkerKey(const CallId& call_id) {
+  return fmt::format("{}stops/{}", kStartFencePrefix, ComputeHash(AsBytes(call_id)) % kStopMarkerCount);
+}
+
+MetadataWrite CreateStopMarkerWrite(const CallId& call_id, WallTime time) {
+  return {GetStopMarkerKey(call_id), std::string(AsText(Serialize(StopMarker{call_id, time})))};
 }
 
 std::string GetActiveKey(const CallId& call_id) { return std::string(kActivePrefix) + call_id; }
@@ -72,16 +83,24 @@ Task<Result<ActiveRecording>> RecordingCatalog::FindActiveRecording(CallId call_
   if (const Status status = ValidateCallId(call_id); !status) co_return status.GetError();
   MetadataTransaction transaction;
   transaction.reads = {{.key = GetActiveKey(call_id)}};
-  if (fence_access == FenceAccess::kRead) transaction.reads.push_back({.key = GetFenceKey(call_id)});
-  if (fence_access == FenceAccess::kWrite) transaction.writes.push_back({GetFenceKey(call_id), ""});
+  if (fence_access == FenceAccess::kRead) {
+    transaction.reads.push_back({.key = GetFenceKey(call_id)});
+    transaction.reads.push_back({.key = GetStopMarkerKey(call_id)});
+  }
+  if (fence_access == FenceAccess::kWrite)
+    transaction.writes = {{GetFenceKey(call_id), ""}, CreateStopMarkerWrite(call_id, scheduler_.GetWallTime())};
   const Result<MetadataResponse> response = co_await ExecuteTransaction(transaction);
   if (!response) co_return response.GetError();
   const std::vector<MetadataEntry>& entries = response->reads.at(0);
-  if (!entries.empty()) co_return ActiveRecording{entries.front().value, entries.front().revision};
   ActiveRecording active{.revision = response->revision};
+  if (!entries.empty()) active = {entries.front().value, entries.front().revision};
   if (fence_access == FenceAccess::kRead) {
     const std::vector<MetadataEntry>& fences = response->reads.at(1);
     active.fence = {GetFenceKey(call_id), fences.empty() ? 0 : fences.front().revision};
+    for (const MetadataEntry& entry : response->reads.at(2)) {
+      if (const auto marker = Deserialize<StopMarker>(AsBytes(entry.value))) active.stop_marker = *marker;
+      active.stop_marker.revision = entry.revision;
+    }
   }
   co_return active;
 }
@@ -224,7 +243,11 @@ Task<Result<StoredRecording>> RecordingCatalog::UpdateRecording(RecordingId reco
     if (affects_controller)
       transaction.writes.push_back(
           {GetActiveKey(call_id), is_active ? std::optional(recording_id) : std::nullopt});
-    if (was_active && !is_active) transaction.writes.push_back({GetFenceKey(call_id), ""});
+    if (was_active && !is_active) {
+      transaction.writes.push_back({GetFenceKey(call_id), ""});
+      if (stored->record.stop_reason == StopReason::kRequested)
+        transaction.writes.push_back(CreateStopMarkerWrite(call_id, *stored->record.stop_time));
+    }
     const Result<MetadataResponse> response = co_await ExecuteTransaction(transaction);
     if (!response) co_return response.GetError();
     if (response->conditions_held) {

@@ -20,11 +20,21 @@ struct CatalogRange {
   std::map<RecordingId, Error> unreadable_records;
 };
 
+// The latest requested stop among the calls that share a key. Unlike a fence, it excludes automatic stops.
+struct StopMarker {
+  CallId call_id;
+  WallTime time;
+  Revision revision = 0;
+
+  RONDE_SERIALIZE(call_id, time)
+};
+
 struct ActiveRecording {
   std::optional<RecordingId> id;
   Revision revision = 0;  // Each change up to this one is included.
   // With FenceAccess::kRead: the condition that the call has had no stop since.
   std::optional<MetadataCondition> fence;
+  StopMarker stop_marker;  // With FenceAccess::kRead.
 };
 
 // See kStartFencePrefix.

@@ -14,6 +14,7 @@
 #include "recording/model/recording_types.h"
 #include "recording/model/segment.h"
 #include "recording/model/upload_config.h"
+#include "recording/service/recording_start.h"
 
 namespace ronde {
 
@@ -74,7 +75,11 @@ class RecordingService {
 
   // Has the call's current meeting recorded, or its next one if it is empty. Returns the recording that is
   // active already, unless its meeting is over. kResourceExhausted means that too few disks accept writes.
-  void StartRecording(const CallId& call_id, Callback<RecordingSummary> callback);
+  // kConflict means that a later stop or end has cancelled the request.
+  void StartRecording(const StartRequest& request, Callback<RecordingSummary> callback);
+  void StartRecording(const CallId& call_id, Callback<RecordingSummary> callback) {
+    StartRecording(StartRequest{call_id}, std::move(callback));
+  }
   // Returns once the last frames are saved and every ledger is closed, also if the writer has failed. If
   // that takes longer than 10 s, the state is kStopping and the replicas complete it later. Idempotent.
   void StopRecording(const RecordingId& recording_id, Callback<RecordingSummary> callback);

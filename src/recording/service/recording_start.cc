@@ -13,6 +13,8 @@ using Change = RecordingCatalog::Change;
 
 // Outlasts the failover of a controller, and the time for which its successor waits for a resume.
 constexpr TimeDelta kStartTimeout = 9s;
+// Two nodes' readings of the cluster clock differ by less.
+constexpr TimeDelta kClockTolerance = 50ms;
 constexpr BackoffPolicy kRetryPolicy = {.initial_delay = 20ms, .max_delay = 250ms};
 
 // Applies a start request of `request_time` to the call's active recording, which is stopped if its meeting
@@ -58,21 +60,51 @@ Task<Result<std::optional<WallTime>>> ReadCallEndTime(MeetingQueries queries, Ca
   co_return co_await results.Receive();
 }
 
-StoredRecording CreateRecording(RecordingContext& context, const CallId& call_id, WallTime start_time) {
-  return {CreateRecordingId(call_id, start_time, context.scheduler.GenerateRandom()),
-          {.start_time = start_time,
-           .cluster_generation = context.GetClusterGeneration(),
-           .armed_time = start_time}};
+StoredRecording CreateRecording(RecordingContext& context, const StartRequest& request, WallTime start_time) {
+  RecordingRecord record{.start_time = start_time, .cluster_generation = context.GetClusterGeneration()};
+  (request.is_from_participant ? record.meeting_time : record.armed_time) = start_time;
+  return {CreateRecordingId(request.call_id, start_time, context.scheduler.GenerateRandom()), record};
+}
+
+struct LatestStops {
+  StopMarker marker;
+  std::optional<WallTime> call_end_time;
+};
+
+// Fails if a stop or an end has followed the start request. `initial` is what the request read first. Only
+// the times show a stop before that read.
+Status CheckForLaterStop(const StartRequest& request, const LatestStops& initial, const LatestStops& current,
+                         WallTime now) {
+  const auto is_after_request = [&](std::optional<WallTime> time) {
+    return time > *request.time + kClockTolerance && time <= now;
+  };
+  const bool has_ended = current.call_end_time > initial.call_end_time || is_after_request(current.call_end_time);
+  if (!has_ended && current.marker.revision == initial.marker.revision && !is_after_request(current.marker.time))
+    return kOk;
+  if (has_ended || current.marker.call_id == request.call_id) {
+    return Error{ErrorCode::kConflict,
+                 fmt::format("a later stop or end of call_id={} has cancelled this start", request.call_id)};
+  }
+  return Error{ErrorCode::kUnavailable,
+               fmt::format("it is unknown whether a stop of call_id={} has followed this start", request.call_id)};
 }
 
 }  // namespace
 
 Task<Result<StoredRecording>> StartRecording(RecordingContext& context, MeetingQueries queries,
-                                             CallId call_id) {
+                                             StartRequest request) {
+  const CallId& call_id = request.call_id;
   if (const Status status = ValidateCallId(call_id); !status) co_return status.GetError();
   if (call_id == kArchiveCallId)
     co_return Error{ErrorCode::kInvalidArgument, fmt::format("call_id={} is reserved", call_id)};
-  const Timestamp deadline = context.scheduler.GetNow() + kStartTimeout;
+  request.time = request.time.value_or(context.scheduler.GetWallTime());
+  const TimeDelta age = std::max(context.scheduler.GetWallTime() - *request.time, TimeDelta());
+  if (age >= kStartTimeout) {
+    co_return Error{ErrorCode::kUnavailable,
+                    fmt::format("the start of call_id={} has expired after {} s", call_id, ToSeconds(age))};
+  }
+  const Timestamp deadline = context.scheduler.GetNow() + kStartTimeout - age;
+  std::optional<LatestStops> initial_stops;
   for (Backoff backoff(kRetryPolicy); context.scheduler.GetNow() < deadline;) {
     WallTime now = context.scheduler.GetWallTime();
     const Task<Result<std::optional<WallTime>>> end_time_read = ReadCallEndTime(queries, call_id);
@@ -80,6 +112,7 @@ Task<Result<StoredRecording>> StartRecording(RecordingContext& context, MeetingQ
         co_await context.catalog.FindActiveRecording(call_id, FenceAccess::kRead);
     if (!active) co_return active.GetError();
     const Result<std::optional<WallTime>> end_time = co_await end_time_read;
+    if (!initial_stops) initial_stops = {active->stop_marker, end_time ? *end_time : request.time};
     if (end_time && active->id) {
       const RecordingChange change{call_id, active->id, active->revision};
       const Result<std::optional<StoredRecording>> repeated =
@@ -88,9 +121,12 @@ Task<Result<StoredRecording>> StartRecording(RecordingContext& context, MeetingQ
       if (*repeated && !(*repeated)->record.stop_time) co_return **repeated;
       if (*repeated) continue;
     } else if (end_time) {
+      const Status status = CheckForLaterStop(request, *initial_stops, {active->stop_marker, *end_time},
+                                              context.scheduler.GetWallTime());
+      if (!status) co_return status.GetError();
       // An ID has milliseconds, and must follow the end also if this node's clock is behind.
       if (*end_time) now = std::max(now, **end_time + 1ms);
-      const StoredRecording recording = CreateRecording(context, call_id, now);
+      const StoredRecording recording = CreateRecording(context, request, now);
       const Status capacity = co_await CheckDiskCapacity(context, recording.id);
       if (!capacity) {
         context.counters.Increment("recording_starts_refused");

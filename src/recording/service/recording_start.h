@@ -5,8 +5,16 @@
 
 namespace ronde {
 
+struct StartRequest {
+  CallId call_id;
+  // When the cluster received the request. The default is the present.
+  std::optional<WallTime> time;
+  // A participant's start never waits for a later meeting.
+  bool is_from_participant = false;
+};
+
 // See `RecordingService::StartRecording`.
 Task<Result<StoredRecording>> StartRecording(RecordingContext& context, MeetingQueries queries,
-                                             CallId call_id);
+                                             StartRequest request);
 
 }  // namespace ronde
