@@ -458,7 +458,7 @@ void CallController::CopySpeakerOrder() {
   next_order_copy_time_ = now + SpeakerOrderCopy::kRefreshInterval;
   SpeakerOrderCopy copy{call_id_};
   for (const Participant& publisher : state_.publishers) copy.participant_ids.push_back(publisher.id);
-  SpeakerOrders::SendCopy(context_, copy);
+  context_.speaker_orders->SendCopy(copy);
 }
 
 std::map<NodeId, int> CallController::CountParticipantsByEdge() const {

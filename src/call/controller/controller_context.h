@@ -13,6 +13,7 @@ class Disk;
 class MeetingNoteStore;
 class SettingsFiles;
 class SlotShortage;
+class SpeakerOrders;
 
 // The services of one incarnation that controllers use. They outlive them.
 struct ControllerContext {
@@ -26,6 +27,7 @@ struct ControllerContext {
   Disk* disk = nullptr;                         // Without it, a crash of all holders loses their copies.
   const SlotShortage* slot_shortage = nullptr;  // ControllerService sets it for its controllers.
   MetadataStore* metadata_store = nullptr;      // Likewise.
+  SpeakerOrders* speaker_orders = nullptr;  // Likewise.
 };
 
 }  // namespace ronde

@@ -26,6 +26,7 @@ ControllerService::ControllerService(const ControllerContext& context, Recording
       maintenance_timer_(context.scheduler, [this] { RunMaintenance(); }) {
   context_.slot_shortage = &slot_shortage_;
   context_.metadata_store = &metadata_store;
+  context_.speaker_orders = &speaker_orders_;
   Messenger& messenger = context_.messenger;
   registrations_.push_back(messenger.RegisterRequestHandler<EdgeReport>(
       [this](const MessageSender& sender, EdgeReport report, const auto& responder) {
