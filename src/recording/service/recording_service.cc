@@ -112,10 +112,10 @@ Registration RecordingService::SetObserver(RecordingObserver observer) {
   return Registration([this] { components_->observer = {}; });
 }
 
-void RecordingService::StartRecording(const CallId& call_id, Callback<RecordingSummary> callback) {
+void RecordingService::StartRecording(const StartRequest& request, Callback<RecordingSummary> callback) {
   RecordingContext& context = components_->context;
   components_->tasks.AddTask(
-      ronde::StartRecording(context, components_->observer.meeting_queries, call_id),
+      ronde::StartRecording(context, components_->observer.meeting_queries, request),
       [&context, callback = std::move(callback)](const Result<StoredRecording>& stored) {
         if (!stored) return callback(stored.GetError());
         callback(CreateSummary(stored->id, stored->record, context.membership.GetLiveNodes()));
