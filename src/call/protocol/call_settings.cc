@@ -18,7 +18,9 @@ Error MakeEvictionError(DepartureReason reason) {
 std::optional<DepartureReason> CallSettings::FindEviction(const Participant& participant,
                                                           WallTime now) const {
   if (now >= expiry_time) return std::nullopt;
-  if (has_ended || (end_time && participant.join_time < *end_time)) return DepartureReason::kCallEnded;
+  // `end_time` precedes the write of the end, during which participants are still admitted.
+  if (has_ended || (end_time && participant.join_time < std::max(end_time, creation_time)))
+    return DepartureReason::kCallEnded;
   if (removed_identities.contains(participant.identity)) return DepartureReason::kRemoved;
   // A backend's identity can have the same form, but not the participant's ID.
   if (const std::optional<uint32_t> caller_hash = ReadCallerHash(participant.identity);

@@ -8,6 +8,16 @@
 namespace ronde {
 namespace {
 
+TEST(CallSettingsTest, RecreatedCallRefusesAJoinThatWasConcurrentWithItsEnd) {
+  CallSettings settings{
+      .expiry_time = WallTime(1h), .creation_time = WallTime(20s), .end_time = WallTime(10s)};
+  const Participant guest{.join_time = WallTime(10'005ms)};
+  EXPECT_EQ(settings.FindEviction(guest, WallTime(30s)), DepartureReason::kCallEnded);
+  EXPECT_FALSE(settings.FindEviction({.join_time = WallTime(20s)}, WallTime(30s)));
+  settings.end_time.reset();
+  EXPECT_FALSE(settings.FindEviction(guest, WallTime(30s)));
+}
+
 TEST(CallSettingsTest, RemovalOfBackendIdentityWithPinPrefixRefusesNoOther) {
   CallSettings settings{.expiry_time = WallTime(1h), .removed_identities = {"sip-101"}};
   settings.pin_removal_times["sip-101"] = WallTime();
