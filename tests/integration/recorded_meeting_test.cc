@@ -42,7 +42,8 @@ class RecordedMeetingTest : public ApiTest {
   }
   ScriptedParticipant& JoinAsHost() {
     return JoinWithClaims(
-        {.identity = "host", .expiry_time = client_host_.GetWallTime() + 1h, .can_record = true}, edge_index_);
+        {.identity = "host", .expiry_time = client_host_.GetWallTime() + 1h, .can_record = true},
+        edge_index_);
   }
   static void SetRecording(ScriptedParticipant& participant, bool is_enabled) {
     participant.SendMessage(fmt::format(R"({{"type": "recording", "enabled": {}}})", is_enabled));
@@ -230,6 +231,22 @@ TEST_F(RecordedMeetingTest, LastRequestOfParticipantDecides) {
     EXPECT_EQ(CountActiveRecordings(), is_enabled ? 1 : 0);
     EXPECT_EQ(IsToldOfRecording(host), is_enabled);
   }
+}
+
+TEST_F(RecordedMeetingTest, SecondTakeoverDoesNotExtendALostMeeting) {
+  ScriptedParticipant& alice = Join("alice", edge_index_);
+  const std::string path = StartRecording();
+  world_.RunFor(5s);
+  ASSERT_NE(GetField(path, "writer_node"), controller_index_);
+  alice.Connect(controller_index_);
+  world_.RunFor(3s);
+  cluster_.KillNode(controller_index_);
+  world_.RunFor(4s);
+  ASSERT_TRUE(cluster_.RestartNode(controller_index_, EventDisk::kKept));
+  world_.RunFor(8500ms);
+  const ScriptedParticipant& stranger = Join("stranger", edge_index_);
+  world_.RunFor(3s);
+  ExpectKnownIssue("CORE-36", !IsToldOfRecording(stranger));
 }
 
 TEST_F(RecordedMeetingTest, ResumeOfNextMeetingDoesNotContinueRecording) {

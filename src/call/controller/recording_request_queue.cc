@@ -12,8 +12,9 @@ constexpr size_t kMaxQueueLength = 16;
 void RecordingRequestQueue::AddRequest(const SetRecordingRequest& request, Responder responder) {
   auto& queue = queues_[request.call_id];
   if (queue.size() == kMaxQueueLength) {
-    return responder(Error{ErrorCode::kUnavailable,
-                           fmt::format("call_id={} has {} pending recording requests", request.call_id, queue.size())});
+    return responder(
+        Error{ErrorCode::kUnavailable,
+              fmt::format("call_id={} has {} pending recording requests", request.call_id, queue.size())});
   }
   queue.emplace_back(request, std::move(responder));
   if (queue.size() == 1) ExecuteRequest(request);
@@ -24,10 +25,10 @@ void RecordingRequestQueue::ExecuteRequest(const SetRecordingRequest& request) {
       [this, call_id = request.call_id](const Status& status) { FinishRequest(call_id, status); });
   if (!request.is_enabled)
     return recording_service_.StopCallRecording(request.call_id, StopReason::kRequested, finish_request);
-  recording_service_.StartRecording(StartRequest{request.call_id, request.time, /*is_from_participant=*/true},
-                                    [finish_request](const Result<RecordingSummary>& summary) {
-                                      finish_request(summary ? Status(kOk) : summary.GetError());
-                                    });
+  recording_service_.ExecuteStartRequest({request.call_id, request.time, /*is_from_participant=*/true},
+                                         [finish_request](const Result<RecordingSummary>& summary) {
+                                           finish_request(summary ? Status(kOk) : summary.GetError());
+                                         });
 }
 
 void RecordingRequestQueue::FinishRequest(const CallId& call_id, const Status& status) {

@@ -14,7 +14,8 @@ class RecordingRequestQueue {
   using Responder = std::function<void(Status)>;
 
   // `recording_service` must outlive this object.
-  explicit RecordingRequestQueue(RecordingService& recording_service) : recording_service_(recording_service) {}
+  explicit RecordingRequestQueue(RecordingService& recording_service)
+      : recording_service_(recording_service) {}
 
   void AddRequest(const SetRecordingRequest& request, Responder responder);
 

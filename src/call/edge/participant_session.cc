@@ -201,10 +201,10 @@ void ParticipantSession::PublishData(DataMessage message,
 }
 
 void ParticipantSession::SetRecording(bool is_enabled, const std::function<void(const Status&)>& callback) {
-  RunWhenAdmitted([this, is_enabled, callback](const Status& access) {
+  const SetRecordingRequest request{call_.GetCallId(), is_enabled, context_.scheduler.GetWallTime()};
+  RunWhenAdmitted([this, request, callback](const Status& access) {
     if (!access) return callback(access);
-    context_.messenger.Call(call_.GetControllerLink().GetControllerId(),
-                            SetRecordingRequest{call_.GetCallId(), is_enabled}, kRecordingTimeout,
+    context_.messenger.Call(call_.GetControllerLink().GetControllerId(), request, kRecordingTimeout,
                             guard_.Bind(callback));
   });
 }

@@ -88,7 +88,8 @@ Task<Result<ActiveRecording>> RecordingCatalog::FindActiveRecording(CallId call_
     transaction.reads.push_back({.key = GetStopMarkerKey(call_id)});
   }
   if (fence_access == FenceAccess::kWrite)
-    transaction.writes = {{GetFenceKey(call_id), ""}, CreateStopMarkerWrite(call_id, scheduler_.GetWallTime())};
+    transaction.writes = {{GetFenceKey(call_id), ""},
+                          CreateStopMarkerWrite(call_id, scheduler_.GetWallTime())};
   const Result<MetadataResponse> response = co_await ExecuteTransaction(transaction);
   if (!response) co_return response.GetError();
   const std::vector<MetadataEntry>& entries = response->reads.at(0);

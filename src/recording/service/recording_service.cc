@@ -112,7 +112,7 @@ Registration RecordingService::SetObserver(RecordingObserver observer) {
   return Registration([this] { components_->observer = {}; });
 }
 
-void RecordingService::StartRecording(const StartRequest& request, Callback<RecordingSummary> callback) {
+void RecordingService::ExecuteStartRequest(const StartRequest& request, Callback<RecordingSummary> callback) {
   RecordingContext& context = components_->context;
   components_->tasks.AddTask(
       ronde::StartRecording(context, components_->observer.meeting_queries, request),

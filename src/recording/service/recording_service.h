@@ -76,9 +76,9 @@ class RecordingService {
   // Has the call's current meeting recorded, or its next one if it is empty. Returns the recording that is
   // active already, unless its meeting is over. kResourceExhausted means that too few disks accept writes.
   // kConflict means that a later stop or end has cancelled the request.
-  void StartRecording(const StartRequest& request, Callback<RecordingSummary> callback);
+  void ExecuteStartRequest(const StartRequest& request, Callback<RecordingSummary> callback);
   void StartRecording(const CallId& call_id, Callback<RecordingSummary> callback) {
-    StartRecording(StartRequest{call_id}, std::move(callback));
+    ExecuteStartRequest({call_id}, std::move(callback));
   }
   // Returns once the last frames are saved and every ledger is closed, also if the writer has failed. If
   // that takes longer than 10 s, the state is kStopping and the replicas complete it later. Idempotent.

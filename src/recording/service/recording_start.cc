@@ -78,15 +78,18 @@ Status CheckForLaterStop(const StartRequest& request, const LatestStops& initial
   const auto is_after_request = [&](std::optional<WallTime> time) {
     return time > *request.time + kClockTolerance && time <= now;
   };
-  const bool has_ended = current.call_end_time > initial.call_end_time || is_after_request(current.call_end_time);
-  if (!has_ended && current.marker.revision == initial.marker.revision && !is_after_request(current.marker.time))
+  const bool has_ended =
+      current.call_end_time > initial.call_end_time || is_after_request(current.call_end_time);
+  if (!has_ended && current.marker.revision == initial.marker.revision &&
+      !is_after_request(current.marker.time))
     return kOk;
   if (has_ended || current.marker.call_id == request.call_id) {
     return Error{ErrorCode::kConflict,
                  fmt::format("a later stop or end of call_id={} has cancelled this start", request.call_id)};
   }
-  return Error{ErrorCode::kUnavailable,
-               fmt::format("it is unknown whether a stop of call_id={} has followed this start", request.call_id)};
+  return Error{
+      ErrorCode::kUnavailable,
+      fmt::format("it is unknown whether a stop of call_id={} has followed this start", request.call_id)};
 }
 
 }  // namespace
