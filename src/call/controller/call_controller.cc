@@ -170,12 +170,24 @@ EdgeReportResponse CallController::ApplyReport(NodeIdentity edge_node, EdgeRepor
       return std::ranges::count(response.superseded_generations,
                                 std::pair(participant.id, participant.generation)) > 0;
     });
+    response.rejoins = ListRejoins(report);
     recording_.HandleReport(report, response);
     if (observer_ != nullptr) observer_->HandleReport(report, settings_);
   }
   if (state_.version != 0 && state_.version != report.state_version && !is_adoption_pending_)
     response.state = state_;
   return response;
+}
+
+std::vector<Rejoin> CallController::ListRejoins(const EdgeReport& report) const {
+  const std::set<Rung>& rungs = renditions_.GetCompositeRungs();
+  std::vector<Rejoin> rejoins;
+  for (const Participant& participant : report.participants) {
+    if (participant.is_dialling && !rungs.empty() && ended_sessions_.HasOtherJoin(call_id_, participant))
+      rejoins.push_back({participant.id, participant.generation,
+                         rungs.size() == 1 ? std::optional(*rungs.begin()) : std::nullopt});
+  }
+  return rejoins;
 }
 
 void CallController::ApplyConnections(NodeIdentity edge_node, const EdgeReport& report,

@@ -27,7 +27,7 @@ struct ControllerContext {
   Disk* disk = nullptr;                         // Without it, a crash of all holders loses their copies.
   const SlotShortage* slot_shortage = nullptr;  // ControllerService sets it for its controllers.
   MetadataStore* metadata_store = nullptr;      // Likewise.
-  SpeakerOrders* speaker_orders = nullptr;  // Likewise.
+  SpeakerOrders* speaker_orders = nullptr;      // Likewise.
 };
 
 }  // namespace ronde

@@ -84,6 +84,11 @@ bool EndedSessions::IsRefused(const CallId& call_id, const Participant& particip
          participant.join_time < latest->second.join_time;
 }
 
+bool EndedSessions::HasOtherJoin(const CallId& call_id, const Participant& participant) const {
+  const auto latest = latest_joins_.find(ComputeIdentityHash(call_id, participant.identity));
+  return latest != latest_joins_.end() && latest->second.participant_id != participant.id;
+}
+
 void EndedSessions::StoreSession(const EndedSession& session) {
   if (InsertSession(session) && log_) log_->AppendRecord(Serialize(session), session.end.expiry_time);
 }

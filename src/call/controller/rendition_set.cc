@@ -44,6 +44,7 @@ RenditionSet::RenditionSet(const ControllerContext& context, const CallId& call_
 
 void RenditionSet::AddRendition(const RenditionKey& key, std::optional<StreamLocation> location,
                                 bool is_failover) {
+  if (key.IsComposite()) composite_rungs_.insert(key.rung);
   entries_[key].supervisor =
       std::make_unique<RenditionSupervisor>(context_, call_id_, key, location, is_failover, on_change_);
 }

@@ -48,6 +48,8 @@ class RenditionSet {
   // Sorted by key.
   std::vector<RenditionStatus> ListStatuses() const;
   bool IsRefused(const RenditionKey& key) const;
+  // Of all composites so far, also stopped ones.
+  const std::set<Rung>& GetCompositeRungs() const { return composite_rungs_; }
 
  private:
   struct Entry {
@@ -66,6 +68,7 @@ class RenditionSet {
   std::function<void()> on_change_;
   std::map<RenditionKey, Entry> entries_;
   std::vector<RenditionKey> keys_over_cap_;
+  std::set<Rung> composite_rungs_;
   Timer linger_timer_;
 };
 

@@ -40,7 +40,7 @@ EdgeCall::EdgeCall(const EdgeContext& context, const CallId& call_id)
            std::bind_front(&EdgeCall::ApplySettings, this),
            std::bind_front(&EdgeCall::HandleAcknowledgement, this),
            std::bind_front(&EdgeCall::HandleAcceptance, this),
-           std::bind_front(&EdgeCall::AssignMeeting, this)}),
+           std::bind_front(&EdgeCall::AssignMeeting, this), std::bind_front(&EdgeCall::HandleRejoin, this)}),
       meeting_note_(call_id, context.scheduler, context.messenger, context.membership, context.meeting_notes),
       audio_(context, call_id,
              {[this](ParticipantId participant_id) {
@@ -113,6 +113,12 @@ void EdgeCall::AdmitDueMembers() {
       local.member->HandleAdmission();
     }
   }
+}
+
+void EdgeCall::HandleRejoin(const Rejoin& rejoin) {
+  LocalParticipant* local = FindGeneration(rejoin.participant_id, rejoin.generation);
+  if (local != nullptr && !local->is_admitted && local->member != nullptr)
+    local->member->HandleRejoin(rejoin.rung);
 }
 
 void EdgeCall::HandleAcceptance(const ConnectionGenerations& generations) {

@@ -26,6 +26,8 @@ class EdgeCall {
     virtual ~Member() = default;
     // The result of `IsAdmitted` has become true.
     virtual void HandleAdmission() = 0;
+    // Precedes `HandleAdmission`. See Rejoin.
+    virtual void HandleRejoin(std::optional<Rung> rung) = 0;
     virtual void HandleMediaChange() = 0;
     virtual void HandleCallOverview(const Broadcast<CallOverview>& overview) = 0;
     virtual void HandleMeetingChange(const Meeting& meeting) = 0;
@@ -134,6 +136,7 @@ class EdgeCall {
   const LocalParticipant* FindGeneration(ParticipantId participant_id, uint32_t generation) const;
   void ScheduleAdmission(LocalParticipant& local);
   void AdmitDueMembers();
+  void HandleRejoin(const Rejoin& rejoin);
   void HandleAcceptance(const ConnectionGenerations& generations);
   // Sends the message to its local recipients, or holds it while this node has no lease.
   void DeliverData(const DataMessage& message);

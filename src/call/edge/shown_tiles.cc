@@ -37,7 +37,7 @@ void ShownTiles::AddFrame(std::shared_ptr<const CompositeFrameTiles> frame, Time
 }
 
 void ShownTiles::SetResumePosition(CaptureTime capture_time, Timestamp now) {
-  resume_ = Resume{GetCompositeRung(capture_time), now};
+  SetPreviousComposite(GetCompositeRung(capture_time), now);
 }
 
 Timestamp ShownTiles::GetEarliestStartTime(Rung rung) const {

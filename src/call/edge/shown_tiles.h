@@ -25,6 +25,8 @@ class ShownTiles {
 
   // The viewer has seen a composite up to `capture_time` on an earlier connection, with unknown tiles.
   void SetResumePosition(CaptureTime capture_time, Timestamp now);
+  // The same for a composite of `rung`, or of an unknown rung.
+  void SetPreviousComposite(std::optional<Rung> rung, Timestamp now) { resume_ = Resume{rung, now}; }
   // Before this time, a tile that is on time in the composite of `rung` can trail the earlier connection.
   Timestamp GetEarliestStartTime(Rung rung) const;
 
@@ -38,7 +40,7 @@ class ShownTiles {
   };
 
   struct Resume {
-    Rung rung{};
+    std::optional<Rung> rung;
     Timestamp time;
     // For the other rungs, the capture time from which a tile is known to be newer than the resume.
     std::map<std::pair<Rung, SourceId>, TimeDelta> min_capture_times;

@@ -33,6 +33,10 @@ class VideoEgress {
   void SetBlocked(bool is_blocked) { is_blocked_ = is_blocked; }
   // Only frames after `positions` are sent from now on.
   void AdvancePositions(const SourcePositions& positions);
+  // See `ShownTiles::SetPreviousComposite`.
+  void SetPreviousComposite(std::optional<Rung> rung) {
+    client_.shown_tiles.SetPreviousComposite(rung, context_.scheduler.GetNow());
+  }
   void SetMinReplayTime(Timestamp time) { client_.min_replay_time = time; }
   // For a client that has resumed: its previous connection ended now, unless an earlier call said so.
   void HandlePreviousConnectionEnd(std::optional<Timestamp> time = {});

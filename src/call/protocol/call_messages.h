@@ -11,6 +11,16 @@ namespace ronde {
 // Each pair names one connection of a participant.
 using ConnectionGenerations = std::vector<std::pair<ParticipantId, uint32_t>>;
 
+// A new participant whose identity may have seen one of the call's composites in an earlier session.
+struct Rejoin {
+  ParticipantId participant_id{};
+  uint32_t generation = 0;
+  // Of that composite. Absent if the call has had several.
+  std::optional<Rung> rung;
+
+  RONDE_SERIALIZE(participant_id, generation, rung)
+};
+
 struct EdgeReportResponse {
   // Set if the edge's state is not the current one.
   std::optional<CallState> state;
@@ -25,8 +35,10 @@ struct EdgeReportResponse {
   std::optional<Meeting> meeting;
   // When an edge last reported a participant of the call.
   std::optional<WallTime> presence_time;
+  std::vector<Rejoin> rejoins;
 
-  RONDE_SERIALIZE(state, superseded_generations, settings, unlisted_handovers, meeting, presence_time)
+  RONDE_SERIALIZE(state, superseded_generations, settings, unlisted_handovers, meeting, presence_time,
+                  rejoins)
 };
 
 // A connection that has ended and will not resume.

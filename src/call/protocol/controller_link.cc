@@ -133,6 +133,7 @@ void ControllerLink::HandleResponse(Result<EdgeReportResponse> response) {
   if (has_changes_) ScheduleReport();
   departures_.erase(departures_.begin(),
                     departures_.begin() + static_cast<ptrdiff_t>(reported_departure_count_));
+  for (const Rejoin& rejoin : response->rejoins) callbacks_.on_rejoin(rejoin);
   if (response->settings) ApplySettings(*response->settings);
   callbacks_.on_acknowledged();
   if (response->state) HandleState(*std::move(response->state));

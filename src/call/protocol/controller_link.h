@@ -33,6 +33,7 @@ class ControllerLink {
     std::function<void(const ConnectionGenerations&)> on_accepted = [](const ConnectionGenerations&) {};
     // The controller has named the meeting of the last report's participants.
     std::function<void(const Meeting&)> on_meeting_named = [](const Meeting&) {};
+    std::function<void(const Rejoin&)> on_rejoin = [](const Rejoin&) {};
   };
 
   ControllerLink(CallId call_id, Scheduler& scheduler, Messenger& messenger, Membership& membership,
