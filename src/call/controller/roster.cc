@@ -129,14 +129,15 @@ void Roster::AdoptState(const CallState& state, const std::function<bool(NodeIde
   // who claims the first position only while another participant is the active speaker.
   const bool is_newest = state.speaker_change_count >= adopted_change_count_;
   if (is_newest) adopted_change_count_ = state.speaker_change_count;
-  for (auto& [participant_id, entry] : entries_) {
-    if (is_newest && entry.speaker_rank <= kMaxAnnouncedPublishers) entry.speaker_rank = 0;
-  }
   for (const Participant* participant : state.ListParticipants()) {
     if (!entries_.contains(participant->id) && !has_reported(participant->edge_node) &&
         !participant_ids_by_identity_.contains(participant->identity)) {
       InsertParticipant(*participant, {});
     }
+  }
+  // This includes the entries that were just inserted with a presumed rank, which can be outdated.
+  for (auto& [participant_id, entry] : entries_) {
+    if (is_newest && entry.speaker_rank <= kMaxAnnouncedPublishers) entry.speaker_rank = 0;
   }
   uint64_t speaker_rank = kMaxAnnouncedPublishers;
   for (const Participant& publisher : state.publishers) {
