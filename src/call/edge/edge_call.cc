@@ -117,8 +117,7 @@ void EdgeCall::AdmitDueMembers() {
 
 void EdgeCall::HandleRejoin(const Rejoin& rejoin) {
   LocalParticipant* local = FindGeneration(rejoin.participant_id, rejoin.generation);
-  if (local != nullptr && !local->is_admitted && local->member != nullptr)
-    local->member->HandleRejoin(rejoin.rung);
+  if (local != nullptr && local->member != nullptr) local->member->HandleRejoin(rejoin.rung);
 }
 
 void EdgeCall::HandleAcceptance(const ConnectionGenerations& generations) {

@@ -26,7 +26,7 @@ class EdgeCall {
     virtual ~Member() = default;
     // The result of `IsAdmitted` has become true.
     virtual void HandleAdmission() = 0;
-    // Precedes `HandleAdmission`. See Rejoin.
+    // See Rejoin.
     virtual void HandleRejoin(std::optional<Rung> rung) = 0;
     virtual void HandleMediaChange() = 0;
     virtual void HandleCallOverview(const Broadcast<CallOverview>& overview) = 0;
