@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/auth/tokens.h"
 #include "recording/catalog/catalog_format.h"
 #include "testing/known_issue.h"
 #include "tests/integration/api_test_support.h"
@@ -41,9 +42,16 @@ class RecordedMeetingTest : public ApiTest {
     world_.RunFor(duration);
   }
   ScriptedParticipant& JoinAsHost() {
-    return JoinWithClaims(
-        {.identity = "host", .expiry_time = client_host_.GetWallTime() + 1h, .can_record = true},
-        edge_index_);
+    ScriptedParticipant& host =
+        participants_.emplace_back(client_host_, cluster_.GetEndpoints(), "call", "host");
+    host.join_token = CreateJoinToken({.call_id = "call",
+                                       .identity = "host",
+                                       .expiry_time = client_host_.GetWallTime() + 1h,
+                                       .can_record = true},
+                                      cluster_.GetEndpoints().keys.token_key);
+    host.Connect(edge_index_);
+    world_.RunFor(1s);
+    return host;
   }
   static void SetRecording(ScriptedParticipant& participant, bool is_enabled) {
     participant.SendMessage(fmt::format(R"({{"type": "recording", "enabled": {}}})", is_enabled));

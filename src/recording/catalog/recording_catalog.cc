@@ -18,19 +18,23 @@ constexpr int kMaxConflictCount = 16;
 constexpr size_t kMaxCachedPageCount = 16;
 // Calls share the fences, which are never deleted. With fewer, more starts conflict with another call's stop.
 constexpr uint64_t kStartFenceCount = 256;
-// Likewise. A start fails if another call's stop overwrites its marker meanwhile.
-constexpr uint64_t kStopMarkerCount = 4096;
+// Likewise, for each index of StopMarkers. A start fails if other calls' stops overwrite all its markers
+// meanwhile.
+constexpr uint64_t kStopMarkerCount = 2048;
 
 std::string GetFenceKey(const CallId& call_id) {
   return fmt::format("{}{}", kStartFencePrefix, ComputeHash(AsBytes(call_id)) % kStartFenceCount);
 }
 
-std::string GetStopMarkerKey(const CallId& call_id) {
-  return fmt::format("{}stops/{}", kStartFencePrefix, ComputeHash(AsBytes(call_id)) % kStopMarkerCount);
+std::string GetStopMarkerKey(const CallId& call_id, size_t index) {
+  const uint64_t hash = ComputeHash(AsBytes(call_id)) >> (16 * index);
+  return fmt::format("{}stops/{}/{}", kStartFencePrefix, index, hash % kStopMarkerCount);
 }
 
-MetadataWrite CreateStopMarkerWrite(const CallId& call_id, WallTime time) {
-  return {GetStopMarkerKey(call_id), std::string(AsText(Serialize(StopMarker{call_id, time})))};
+void AddStopMarkerWrites(const StopMarker& marker, MetadataTransaction& transaction) {
+  const std::string value(AsText(Serialize(marker)));
+  for (size_t index = 0; index < std::tuple_size_v<StopMarkers>; ++index)
+    transaction.writes.push_back({GetStopMarkerKey(marker.call_id, index), value});
 }
 
 std::string GetActiveKey(const CallId& call_id) { return std::string(kActivePrefix) + call_id; }
@@ -85,11 +89,13 @@ Task<Result<ActiveRecording>> RecordingCatalog::FindActiveRecording(CallId call_
   transaction.reads = {{.key = GetActiveKey(call_id)}};
   if (fence_access == FenceAccess::kRead) {
     transaction.reads.push_back({.key = GetFenceKey(call_id)});
-    transaction.reads.push_back({.key = GetStopMarkerKey(call_id)});
+    for (size_t index = 0; index < std::tuple_size_v<StopMarkers>; ++index)
+      transaction.reads.push_back({.key = GetStopMarkerKey(call_id, index)});
   }
-  if (fence_access == FenceAccess::kWrite)
-    transaction.writes = {{GetFenceKey(call_id), ""},
-                          CreateStopMarkerWrite(call_id, scheduler_.GetWallTime())};
+  if (fence_access == FenceAccess::kWrite) {
+    transaction.writes.push_back({GetFenceKey(call_id), ""});
+    AddStopMarkerWrites({call_id, scheduler_.GetWallTime()}, transaction);
+  }
   const Result<MetadataResponse> response = co_await ExecuteTransaction(transaction);
   if (!response) co_return response.GetError();
   const std::vector<MetadataEntry>& entries = response->reads.at(0);
@@ -98,9 +104,12 @@ Task<Result<ActiveRecording>> RecordingCatalog::FindActiveRecording(CallId call_
   if (fence_access == FenceAccess::kRead) {
     const std::vector<MetadataEntry>& fences = response->reads.at(1);
     active.fence = {GetFenceKey(call_id), fences.empty() ? 0 : fences.front().revision};
-    for (const MetadataEntry& entry : response->reads.at(2)) {
-      if (const auto marker = Deserialize<StopMarker>(AsBytes(entry.value))) active.stop_marker = *marker;
-      active.stop_marker.revision = entry.revision;
+    for (size_t index = 0; index < active.stop_markers.size(); ++index) {
+      for (const MetadataEntry& entry : response->reads.at(2 + index)) {
+        if (const auto marker = Deserialize<StopMarker>(AsBytes(entry.value)))
+          active.stop_markers[index] = *marker;
+        active.stop_markers[index].revision = entry.revision;
+      }
     }
   }
   co_return active;
@@ -247,7 +256,7 @@ Task<Result<StoredRecording>> RecordingCatalog::UpdateRecording(RecordingId reco
     if (was_active && !is_active) {
       transaction.writes.push_back({GetFenceKey(call_id), ""});
       if (stored->record.stop_reason == StopReason::kRequested)
-        transaction.writes.push_back(CreateStopMarkerWrite(call_id, *stored->record.stop_time));
+        AddStopMarkerWrites({call_id, *stored->record.stop_time}, transaction);
     }
     const Result<MetadataResponse> response = co_await ExecuteTransaction(transaction);
     if (!response) co_return response.GetError();

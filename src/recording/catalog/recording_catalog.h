@@ -29,12 +29,15 @@ struct StopMarker {
   RONDE_SERIALIZE(call_id, time)
 };
 
+using StopMarkers = std::array<StopMarker, 3>;
+
 struct ActiveRecording {
   std::optional<RecordingId> id;
   Revision revision = 0;  // Each change up to this one is included.
   // With FenceAccess::kRead: the condition that the call has had no stop since.
   std::optional<MetadataCondition> fence;
-  StopMarker stop_marker;  // With FenceAccess::kRead.
+  // With FenceAccess::kRead. A stop writes all of them, and other calls rarely share more than one.
+  StopMarkers stop_markers;
 };
 
 // See kStartFencePrefix.

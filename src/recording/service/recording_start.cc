@@ -67,7 +67,7 @@ StoredRecording CreateRecording(RecordingContext& context, const StartRequest& r
 }
 
 struct LatestStops {
-  StopMarker marker;
+  StopMarkers markers;
   std::optional<WallTime> call_end_time;
 };
 
@@ -78,15 +78,20 @@ Status CheckForLaterStop(const StartRequest& request, const LatestStops& initial
   const auto is_after_request = [&](std::optional<WallTime> time) {
     return time > *request.time + kClockTolerance && time <= now;
   };
-  const bool has_ended =
-      current.call_end_time > initial.call_end_time || is_after_request(current.call_end_time);
-  if (!has_ended && current.marker.revision == initial.marker.revision &&
-      !is_after_request(current.marker.time))
-    return kOk;
-  if (has_ended || current.marker.call_id == request.call_id) {
+  bool has_stopped = current.call_end_time > initial.call_end_time || is_after_request(current.call_end_time);
+  bool have_all_markers_changed = true;
+  for (size_t index = 0; index < current.markers.size(); ++index) {
+    const StopMarker& marker = current.markers[index];
+    const bool has_changed =
+        marker.revision != initial.markers[index].revision || is_after_request(marker.time);
+    has_stopped |= has_changed && marker.call_id == request.call_id;
+    have_all_markers_changed &= has_changed;
+  }
+  if (has_stopped) {
     return Error{ErrorCode::kConflict,
                  fmt::format("a later stop or end of call_id={} has cancelled this start", request.call_id)};
   }
+  if (!have_all_markers_changed) return kOk;
   return Error{
       ErrorCode::kUnavailable,
       fmt::format("it is unknown whether a stop of call_id={} has followed this start", request.call_id)};
@@ -115,7 +120,7 @@ Task<Result<StoredRecording>> StartRecording(RecordingContext& context, MeetingQ
         co_await context.catalog.FindActiveRecording(call_id, FenceAccess::kRead);
     if (!active) co_return active.GetError();
     const Result<std::optional<WallTime>> end_time = co_await end_time_read;
-    if (!initial_stops) initial_stops = {active->stop_marker, end_time ? *end_time : request.time};
+    if (!initial_stops) initial_stops = {active->stop_markers, end_time ? *end_time : request.time};
     if (end_time && active->id) {
       const RecordingChange change{call_id, active->id, active->revision};
       const Result<std::optional<StoredRecording>> repeated =
@@ -124,7 +129,7 @@ Task<Result<StoredRecording>> StartRecording(RecordingContext& context, MeetingQ
       if (*repeated && !(*repeated)->record.stop_time) co_return **repeated;
       if (*repeated) continue;
     } else if (end_time) {
-      const Status status = CheckForLaterStop(request, *initial_stops, {active->stop_marker, *end_time},
+      const Status status = CheckForLaterStop(request, *initial_stops, {active->stop_markers, *end_time},
                                               context.scheduler.GetWallTime());
       if (!status) co_return status.GetError();
       // An ID has milliseconds, and must follow the end also if this node's clock is behind.
