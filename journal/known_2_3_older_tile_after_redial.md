@@ -1,13 +1,16 @@
-# Known issue 2.3: older tile after redial
+# Known issue 2.3: older tile after redial (partly fixed)
 
-**Open.** After a room hangs up and dials again, a frozen tile can be slightly older than in its previous call.
+After a room hung up and dialled again, a frozen tile could be slightly older than in its previous call. The developers recorded it in [random_faults.md](random_faults.md).
 
-The developers recorded it in [random_faults.md](random_faults.md). No fix was attempted when this test was added.
+**Cause.** A new dialog has no positions, and can get another rung than the previous one.
 
-**Cause.** A new dialog has no positions.
+**Fix.** The controller already knows each identity's latest join. It tells the edge that a dialling room has had an earlier session, and the rung if the call has only had one. The edge treats that
+as a resume. Doing so for every dial was rejected: it would blank frozen tiles for all viewers.
 
-**Considered, not built.** Treating each new dialog as a resume from an unknown rung would hide a static screen share for all viewers at every dial. An exact fix needs the previous dialog's rung,
-by identity, in state that outlives all nodes; the room's record is deleted with its BYE, and a PIN has no identity.
+**Failed attempt.** The edge first accepted this only before the admission. An edge that already serves the call admits a new participant at once, so the workload still failed.
 
-**Expected failure.** `tests/faults/known_issues/older_tile_after_redial.toml`, the workload of random seed 540014141, violates `order`: a
-tile steps back by 67 ms. It depends on one simulated history, so a pass after an unrelated change shows no fix.
+**Test.** `tests/faults/regressions/older_tile_after_redial.toml`, where a tile stepped back by 67 ms. It was not reproduced on real processes.
+
+**Cost.** In a call that has had several rungs, a redial gets its video 400 ms later, and frozen tiles are blanked until they move. One appended field in the response to a report.
+
+**Open.** A room with a PIN has a new identity in each call. The controller's response can also follow the room's ACK, and a new controller knows only the rungs that still run.

@@ -11,4 +11,8 @@ That may be timing: before the fix only its own seed of 401 failed, and now none
 
 **Cost.** Two messages per speaker change, and per 10 s.
 
-**Open.** The order is lost if the successors fail too (expected failure: `KnownIssueTest.SpeakerOrderSurvivesACrashOfAllNodes`). A write to etcd or a sync for each speaker change was not tried.
+**Power loss.** The controller and its successors also log the order on disk (`SpeakerOrderTest.OutlastsPowerLossOfAllNodes`), with at most two syncs per second and node. That exposed an older
+mistake in `media_role_pairs.toml`: a restarted node presumed an outdated order, and `Roster::AdoptState` kept those ranks for the participants that it inserted. The handed-over order now replaces them.
+
+**Open.** The order is lost if the new controller has none of the three disks (expected failure: `KnownIssueTest.SpeakerOrderSurvivesACrashOfAllNodes`), and a power loss undoes the last 0.5 s.
+A write to etcd for each speaker change was not tried: 40,000 calls would need thousands per second.

@@ -11,3 +11,9 @@ Seeds 710000000 to 710019999 on 599f0a45, with the restored checker: 23 fail. No
 | 710011411 | A phone waits 5.8 s for a room's transcode | 5.7, not traced |
 | 710012060 | A segment of 792 ms has 166 ms of frames | AUDIO-2: by its form, the extended frame of FIX-1. The checker got no excuse for it. |
 | 710018243 | All nodes die as the first camera turns on, and the first 6 s have no marker | 2.18, not traced |
+
+Since then, [2.11](time_5_dead_screen.md) and the traced seeds of [6.8](known_6_8_queue_taken_for_slow_clock.md) were fixed. The logs of two others show:
+
+- **5.7.** The transcode starts 90 ms after the phone's join, but the phone joins only 4 s after two nodes have returned. The other three were paused, and after a timeout a client waits 2 s and then 4 s
+  for two handshakes that hang. More handshakes were not tried, because that limit prevents a [retry storm](retry_storm.md).
+- **5.6.** Jitter and loss lower the room's estimate to 1.4 Mbps, and its 540p composite has no slot. It gets a substitute camera until the estimate allows 720p again, 6.5 s after its link has recovered.
