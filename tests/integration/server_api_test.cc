@@ -3,6 +3,7 @@
 #include <boost/json/parse.hpp>
 #include <boost/json/serialize.hpp>
 #include <boost/json/value_to.hpp>
+#include <regex>
 
 #include "recording/playback/playlist.h"
 #include "tests/integration/api_test_support.h"
@@ -127,6 +128,24 @@ TEST_F(ServerApiTest, DocumentDescribesEveryRouteAndResponse) {
   for (const char* route : {"POST /v1/whep", "DELETE /v1/whep/{id}", "DELETE /v1/whip/{id}"})
     routes.erase(route);
   EXPECT_EQ(checker_.GetSuccessfulOperations(), routes);
+}
+
+TEST_F(ServerApiTest, RefusesUnknownQueryParametersAndFields) {
+  // Players, WHIP clients and monitoring systems may add parameters of their own.
+  const std::regex exempt_pattern("/v1/wh|/v1/playback/|/hls/| /[a-z]+$");
+  for (const std::string& operation : checker_.ListOperations()) {
+    if (std::regex_search(operation, exempt_pattern)) continue;
+    SCOPED_TRACE(operation);
+    const std::string method = operation.substr(0, operation.find(' '));
+    const std::string path =
+        std::regex_replace(operation.substr(method.size() + 1), std::regex(R"(\{\w+\})"), "99");
+    const auto expect_refusal = [&](const std::string& target, const std::string& body) {
+      EXPECT_THAT(json::serialize(RequestJson(method, target, body, 400)),
+                  testing::HasSubstr(body.empty() ? "query parameter" : "field"));
+    };
+    expect_refusal(path + "?colour=1", "");
+    if (method != "GET") expect_refusal(path, R"({"colour": 1})");
+  }
 }
 
 TEST_F(ServerApiTest, RefusesBadInputWithStableCodes) {

@@ -3,6 +3,7 @@
 #include <boost/json/serialize.hpp>
 
 #include "rtc/sip/sip_credentials.h"
+#include "testing/known_issue.h"
 #include "tests/integration/api_test_support.h"
 #include "tests/integration/sip_room_test_support.h"
 
@@ -145,6 +146,29 @@ TEST_F(SipAdmissionTest, RestoredRecordOfARoomThatHasHungUpIsNoStay) {
   EXPECT_EQ(std::ranges::count_if(
                 events_, [](const json::value& event) { return event.at("type") == "participant.joined"; }),
             2);
+}
+
+TEST_F(SipAdmissionTest, RemovalAppliesOnANodeWhoseOnlyParticipantIsAReplacedRoom) {
+  Join("guest", 0);
+  const int controller_index = FindController();
+  const int edge_index = (controller_index + 1) % kNodeCount;
+  // The edge keeps reporting to that node for another call.
+  for (int index = 0; index < 20; ++index) Join("other", edge_index, fmt::format("other{}", index));
+  int admitted_count = 0;
+  for (int index = 0; index < 20; ++index) {
+    ASSERT_EQ(DialAsBoardroom(AddRoom(kPhoneSdp), edge_index, "call"), 200);
+    world_.RunFor(6s + index * 50ms);
+    ASSERT_EQ(DialAsBoardroom(AddRoom(kPhoneSdp), controller_index, "call"), 200);
+    world_.RunFor(1050ms);
+    const std::string identity = fmt::format("host{}", index);
+    RequestJson("POST", fmt::format("/v1/calls/call/participants/{}/remove", identity));
+    ScriptedParticipant& host =
+        participants_.emplace_back(client_host_, cluster_.GetEndpoints(), "call", identity);
+    host.Connect(edge_index);
+    EXPECT_EQ(WaitForEviction(host), "removed");
+    if (!host.FindLastMessage("call").is_null()) ++admitted_count;
+  }
+  ExpectKnownIssue("CLIENT-13", admitted_count == 0);
 }
 
 }  // namespace

@@ -103,6 +103,7 @@ Task<Result<CallDescription>> CallRoutes::DescribeCall(DescribeCallRequest reque
 }
 
 CallRoutes::Response CallRoutes::GetCall(ApiRequest request) {
+  if (const Status status = request.CheckNoArguments(); !status) co_return status.GetError();
   const DescribeCallRequest describe_request{request.path_parameters.at("id")};
   const Result<CallDescription> description = co_await DescribeCall(describe_request);
   if (!description) co_return description.GetError();

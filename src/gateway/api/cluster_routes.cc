@@ -164,6 +164,7 @@ ClusterRoutes::Response ClusterRoutes::ListNodes(ApiRequest request) {
 }
 
 ClusterRoutes::Response ClusterRoutes::ForgetNode(ApiRequest request) {
+  if (const Status status = request.CheckNoArguments(); !status) co_return status.GetError();
   const Result<uint32_t> number = ParseInteger<uint32_t>("node_id", request.path_parameters.at("node_id"));
   if (!number) co_return number.GetError();
   const NodeId node_id{*number};
@@ -179,7 +180,8 @@ ClusterRoutes::Response ClusterRoutes::ForgetNode(ApiRequest request) {
   co_return result;
 }
 
-ClusterRoutes::Response ClusterRoutes::DescribeCluster(ApiRequest) {
+ClusterRoutes::Response ClusterRoutes::DescribeCluster(ApiRequest request) {
+  if (const Status status = request.CheckNoArguments(); !status) co_return status.GetError();
   const Task<bool> write_check = CheckWrites();
   const bool is_store_reachable = co_await ReadKnownNodes();
   const std::vector<ListedNode> nodes = MergeNodes();

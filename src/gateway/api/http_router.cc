@@ -62,6 +62,11 @@ std::string ReadBearerCredential(std::string_view authorization) {
   return std::string(authorization.substr(offset));
 }
 
+Error MakeUnknownNameError(std::string_view kind, std::string_view name) {
+  constexpr size_t kMaxQuotedSize = 64;
+  return {ErrorCode::kInvalidArgument, fmt::format("unknown {} {:?}", kind, name.substr(0, kMaxQuotedSize))};
+}
+
 }  // namespace
 
 bool HasApiKey(const HttpRequest& request, const KeyRing& api_key) {
@@ -78,6 +83,20 @@ Result<boost::json::object> ApiRequest::ParseJsonBody() const {
   if (value.is_object()) return std::move(value.get_object());
   return Error{ErrorCode::kInvalidArgument,
                fmt::format("the request body must be a JSON object{}", error ? ": " + error.message() : "")};
+}
+
+Status ApiRequest::CheckNoParameters(std::string_view known_name) const {
+  for (const auto& [name, value] : query_parameters) {
+    if (!value.empty() && name != known_name) return MakeUnknownNameError("query parameter", name);
+  }
+  return kOk;
+}
+
+Status ApiRequest::CheckNoArguments() const {
+  const Result<boost::json::object> fields = body.empty() ? boost::json::object() : ParseJsonBody();
+  if (!fields) return fields.GetError();
+  if (!fields->empty()) return MakeUnknownNameError("field", fields->begin()->key());
+  return CheckNoParameters();
 }
 
 HttpResponse MakeJsonResponse(const boost::json::value& value, int status) {
@@ -136,6 +155,10 @@ void HttpRouter::HandleRequest(HttpRequest request, HttpResponder responder) con
                            .bearer_credential = std::move(credential),
                            .content_type = std::move(request.content_type)};
     for (const auto& parameter : url->params()) api_request.query_parameters[parameter.key] = parameter.value;
+    if (route.access == Access::kApiKey && route.method != "GET") {
+      if (const Status status = api_request.CheckNoParameters(); !status)
+        return responder(MakeErrorResponse(status.GetError()));
+    }
     return route.handler(api_request, std::move(responder));
   }
 

@@ -25,6 +25,10 @@ struct ApiRequest {
 
   // Fails with kInvalidArgument unless the body is a JSON object.
   Result<boost::json::object> ParseJsonBody() const;
+  // Fails with kInvalidArgument for any nonempty query parameter besides `known_name`.
+  Status CheckNoParameters(std::string_view known_name = {}) const;
+  // Also fails for any field in the body.
+  Status CheckNoArguments() const;
 };
 
 HttpResponse MakeJsonResponse(const boost::json::value& value, int status = 200);
@@ -35,6 +39,7 @@ HttpResponse MakeErrorResponse(const Error& error);
 bool HasApiKey(const HttpRequest& request, const KeyRing& api_key);
 
 // Dispatches requests by method and path. It answers 400, 401, 404 and 405 itself.
+// With the API key, only GET takes query parameters.
 class HttpRouter {
  public:
   enum class Access { kApiKey, kPublic };

@@ -113,11 +113,15 @@ void AddRecordingRoutes(HttpRouter& router, RecordingService& service) {
   const auto add_recording_route = [&](const char* method, std::string_view path_pattern, auto operation) {
     router.AddRoute(
         method, path_pattern, [&service, operation](const ApiRequest& request, HttpResponder responder) {
+          if (const Status status = request.CheckNoArguments(); !status)
+            return responder(MakeErrorResponse(status.GetError()));
           (service.*operation)(request.path_parameters.at("id"), RespondWithJson(std::move(responder)));
         });
   };
   router.AddRoute(
       "GET", "/v1/recordings/{id}", [&service](const ApiRequest& request, HttpResponder responder) {
+        if (const Status status = request.CheckNoParameters("allow_partial"); !status)
+          return responder(MakeErrorResponse(status.GetError()));
         const Result<UnreachableSegments> unreachable = ParseTimelineRequest(request);
         if (!unreachable) return responder(MakeErrorResponse(unreachable.GetError()));
         const auto operation = *unreachable == UnreachableSegments::kFail
@@ -132,6 +136,8 @@ void AddRecordingRoutes(HttpRouter& router, RecordingService& service) {
   router.AddRoute(
       "GET", "/v1/recordings/{id}/segments/{index}",
       [&service](const ApiRequest& request, HttpResponder responder) {
+        if (const Status status = request.CheckNoArguments(); !status)
+          return responder(MakeErrorResponse(status.GetError()));
         const Result<uint64_t> index = ParseInteger<uint64_t>("index", request.path_parameters.at("index"));
         if (!index) return responder(MakeErrorResponse(index.GetError()));
         service.ReadSegment(request.path_parameters.at("id"), *index,

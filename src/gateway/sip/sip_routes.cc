@@ -87,6 +87,8 @@ void AddSipRoutes(HttpRouter& router, Scheduler& scheduler, ShortPinStore& pin_s
       });
   router.AddRoute(
       "DELETE", "/v1/sip/pins/{pin}", [&pin_store](const ApiRequest& request, HttpResponder responder) {
+        if (const Status status = request.CheckNoArguments(); !status)
+          return responder(MakeErrorResponse(status.GetError()));
         pin_store.RevokePin(
             request.path_parameters.at("pin"), [responder = std::move(responder)](const Status& status) {
               responder(status ? MakeJsonResponse(json::object()) : MakeErrorResponse(status.GetError()));

@@ -79,7 +79,7 @@ void CallEventLog::ApplyReport(std::span<const Participant> participants,
       const Participant& previous = departure.participant;
       if (departure.reason != DepartureReason::kLeft || previous.is_dialling ||
           previous.id == participant.id || previous.identity != participant.identity ||
-          previous.join_time > participant.join_time)
+          previous.join_time > participant.join_time || participant.HasJoinedBefore(previous))
         continue;
       // A short stay of the same identity, which no earlier report had.
       RemovePredecessor(previous, departures);
@@ -106,8 +106,16 @@ void CallEventLog::ApplyReport(std::span<const Participant> participants,
   }
 }
 
+bool CallEventLog::IsAbandonedJoin(const Participant& participant) const {
+  return std::ranges::any_of(state_.members, [&](const auto& entry) {
+    const CallEventState::Member& member = entry.second;
+    return member.identity == participant.identity && member.join_time <= participant.join_time &&
+           participant.HasJoinedBefore(member.DescribeJoin());
+  });
+}
+
 bool CallEventLog::MayHaveDeparted(const Participant& participant) const {
-  return IsUnconfirmedResume(participant) ||
+  return IsUnconfirmedResume(participant) || IsAbandonedJoin(participant) ||
          std::ranges::any_of(state_.departed_generations, [&](const auto& entry) {
            return entry.first == participant.id && entry.second >= participant.generation;
          });
@@ -116,7 +124,8 @@ bool CallEventLog::MayHaveDeparted(const Participant& participant) const {
 void CallEventLog::RemovePredecessor(const Participant& participant, std::span<const Departure> departures) {
   if (state_.members.contains(participant.id) || MayHaveDeparted(participant)) return;
   const auto predecessor = std::ranges::find_if(state_.members, [&](const auto& entry) {
-    return entry.second.identity == participant.identity && entry.second.join_time <= participant.join_time;
+    return entry.second.identity == participant.identity &&
+           !participant.HasJoinedBefore(entry.second.DescribeJoin());
   });
   if (predecessor == state_.members.end()) return;
   const auto departure = std::ranges::find(departures, predecessor->first,
@@ -201,7 +210,8 @@ void CallEventLog::AddParticipant(const Participant& participant) {
     member = state_.members
                  .emplace(participant.id,
                           CallEventState::Member{scheduler_.GenerateRandom(), 0, participant.identity,
-                                                 participant.name, participant.join_time})
+                                                 participant.name, participant.join_time,
+                                                 /*is_replaced=*/false, participant.join_sequence})
                  .first;
     AddParticipantEvent("joined", participant.id, fields);
   }

@@ -48,8 +48,10 @@ struct CallEventState {
     WallTime join_time;
     // Its last connection was superseded, and no report has named a later one.
     bool is_replaced = false;
+    std::optional<JoinSequence> join_sequence;
 
-    RONDE_SERIALIZE(join_event_id, generation, identity, name, join_time, is_replaced)
+    Participant DescribeJoin() const { return {.join_time = join_time, .join_sequence = join_sequence}; }
+    RONDE_SERIALIZE(join_event_id, generation, identity, name, join_time, is_replaced, join_sequence)
   };
 
   // A `participant.left` with the reason `replaced`, whose edge may yet report a leave.
@@ -159,6 +161,8 @@ class CallEventLog {
   void RestartTimeout(ParticipantId participant_id, const CallEventState::Member& member);
   // True if a report of `participant` must not start a stay.
   bool MayHaveDeparted(const Participant& participant) const;
+  // True if a slow node has carried out the join after a member's, which its client sent later.
+  bool IsAbandonedJoin(const Participant& participant) const;
   // Removes the earlier session of a new participant's identity, so that its "left" precedes the "joined".
   void RemovePredecessor(const Participant& participant, std::span<const Departure> departures);
   void ConfirmReplacement(const Participant& participant, DepartureReason reason);

@@ -102,6 +102,22 @@ TEST_F(CallEventLogTest, LeaveKeepsItsReasonIfAnotherEdgeReportsTheRejoinFirst) 
   EXPECT_EQ(boost::json::parse(log_.ListEvents(4).at(0).text).at("reason"), "left");
 }
 
+TEST_F(CallEventLogTest, LateJoinThatItsClientAbandonedDoesNotOutlastTheNextJoin) {
+  const auto create_join = [](uint32_t number, WallTime join_time) {
+    Participant participant = CreateParticipant(number);
+    participant.identity = "alice";
+    participant.join_time = join_time;
+    participant.join_sequence = JoinSequence{5, number};
+    return participant;
+  };
+  log_.ApplyReport({{create_join(2, WallTime(2s))}}, {});
+  log_.AcknowledgeEvents(2);
+  log_.ApplyReport({{create_join(3, WallTime(1s))}}, {});
+  log_.ApplyReport({{create_join(1, WallTime(3s))}}, {});
+  log_.ApplyReport({}, {{{create_join(1, WallTime(3s)), DepartureReason::kLeft}}});
+  EXPECT_THAT(ListPendingTypes(), ElementsAre("participant.left", "participant.joined"));
+}
+
 TEST_F(CallEventLogTest, DiscardedQueueOfAnEndedCallIsAnnouncedWithItsTotalCount) {
   log_.ApplyReport({{CreateParticipant(1)}}, {});
   log_.AcknowledgeEvents(1);

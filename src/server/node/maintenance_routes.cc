@@ -27,6 +27,8 @@ class MaintenanceRoutes {
 
   // Raises the node's state to `state`, and responds with its status.
   void HandleRequest(DrainState state, const ApiRequest& request, const HttpResponder& responder) {
+    if (const Status status = request.CheckNoArguments(); !status)
+      return responder(MakeErrorResponse(status.GetError()));
     const auto number = ParseInteger<uint32_t>("node_id", request.path_parameters.at("node_id"));
     if (!number) return responder(MakeErrorResponse(number.GetError()));
     const NodeId node_id{*number};

@@ -141,6 +141,8 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeyRings
   AddPlaybackRoutes(http_router_, {cluster_clock, recording_service_, environment.worker_pool, keys.token_key,
                                    config.public_url});
   http_router_.AddRoute("GET", "/v1/node", [this](const ApiRequest& request, const HttpResponder& responder) {
+    if (const Status status = request.CheckNoParameters("omit_live_nodes"); !status)
+      return responder(MakeErrorResponse(status.GetError()));
     responder(MakeJsonResponse(DescribeNode(!request.query_parameters.contains("omit_live_nodes"))));
   });
   http_router_.AddRoute("GET", "/metrics", [this](const ApiRequest&, const HttpResponder& responder) {

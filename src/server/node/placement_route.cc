@@ -9,6 +9,8 @@ void AddPlacementRoute(HttpRouter& router, const EdgeContext& context) {
       "POST", "/v1/calls/{call_id}/placement",
       [&context, guard = std::make_shared<CallbackGuard>()](const ApiRequest& request,
                                                             const HttpResponder& responder) {
+        if (const Status status = request.CheckNoArguments(); !status)
+          return responder(MakeErrorResponse(status.GetError()));
         const CallId& call_id = request.path_parameters.at("call_id");
         if (const Status status = ValidateCallId(call_id); !status)
           return responder(MakeErrorResponse(status.GetError()));

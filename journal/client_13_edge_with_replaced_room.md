@@ -1,0 +1,9 @@
+# CLIENT-13: a removed identity was admitted after the 200
+
+Found by a model tester, without a fault. A node's only participant of the call was a room that had just been replaced. A removed host joined there, and stopped the recording.
+
+**Cause.** An edge admits joins itself while its reports have connections, since the controller then makes each change wait for it. The controller forgot an edge whose connections it had all refused.
+
+**Open; no fix was tried.** The controller could keep an edge until it reports no connection, refused or not.
+
+**Test.** `SipAdmissionTest.RemovalAppliesOnANodeWhoseOnlyParticipantIsAReplacedRoom` is expected to fail.
