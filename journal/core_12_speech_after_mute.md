@@ -10,5 +10,5 @@ A marker in the speaker's audio stream was considered, but the realtime lane can
 
 **Cost.** A moderation request also drops a stall's backlog of any speaker that the call's state does not list.
 
-**Open, for recordings** (`RecordingAudioTest.HasNoSpeechAfterItsSourceWasMuted`). The backlog is speech from before the mute, which browsers
-have heard. Its own interval is in segments that are already saved, so it can only be placed late or be lost.
+**Fix, for recordings.** The backlog is [recorded at its own time](fix_16_crash_after_stall.md), before the mute.
+`RecordingAudioTest.HasNoSpeechAfterItsSourceWasMuted` shows it.

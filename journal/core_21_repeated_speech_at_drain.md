@@ -4,7 +4,9 @@ Found by a model tester: one to three packets occurred twice, in 7 of 8 drains o
 
 **Cause.** Both writers mix the same packets, each with its own delay, and playback joins their tracks by time.
 
-**Open; no fix was built.** The predecessor would have to hand over the last packet of each speaker that it saves, which is known only once its
-last segment is cut. Handing over the last mixed packet instead would lose speech.
+**Fix.** The predecessor saves every packet that it has, those beyond its last frame in a [late track](fix_16_crash_after_stall.md), and hands
+over each speaker's last position and time. The successor holds its packets unmixed until then, and continues after both.
 
-**Test.** `RecordingAudioTest.HandoverRepeatsNoPacket` is expected to fail.
+**Test.** `RecordingAudioTest.HandoverRepeatsNoPacket`. On real nodes, two drains repeated 2 and 3 packets before, and none after.
+
+**Cost.** A successor's timeline can step forward by a frame, which is now silence. After a predecessor of 0.2.0, the audio starts at the release.

@@ -9,3 +9,5 @@ Found by a model tester. After an audio stall and a drain, a hole of 3.5 s was m
 **Test.** `TimelineTest.ExtendedFrameShortensNoLaterHole`.
 
 **Cost.** Such a timeline ends that much after `stopped_at_us`. The extended segment has `is_frame_rate_reduced`, since its picture stands still.
+
+**Superseded.** [Late tracks](fix_16_crash_after_stall.md) have replaced the extension of the last frame.

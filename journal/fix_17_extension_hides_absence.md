@@ -11,3 +11,5 @@ Found by a model tester. The only speaker's uplink stalled, and it reloaded for 
 The tester's script now finds its three gaps, and still fails because the timeline ends after the stop (AUDIO-2).
 
 **Cost.** That of fix_11_extension_shortens_holes.md. If that segment also has a reduced frame rate, a handover gets a short false gap.
+
+**Superseded.** [Late tracks](fix_16_crash_after_stall.md) have replaced the extension of the last frame.

@@ -14,3 +14,5 @@ longer. The first version flushed only when the composite dropped its sink, but 
 
 **Cost.** The picture stands still during the backlog. At a handover, the successor repeats the part of it that arrived after it had
 subscribed. A backlog of up to 150 ms is not saved: a successor has it too, and at a stop no listener has heard it yet.
+
+**Superseded.** [Late tracks](fix_16_crash_after_stall.md) have replaced the extension of the last frame.

@@ -9,6 +9,7 @@
 #include "gateway/api/json_conversion.h"
 #include "gateway/api/playback_link.h"
 #include "gateway/api/recording_requests.h"
+#include "media/model/recording_sink.h"
 #include "recording/playback/media_segment.h"
 #include "recording/playback/playlist.h"
 
@@ -25,6 +26,9 @@ constexpr TimeDelta kMaxLinkLifetime = 7 * 24h;
 constexpr size_t kMinLiveFileCount = 3;
 constexpr TimeDelta kLivePlaylistTimeout = 20s;
 constexpr TimeDelta kLivePlaylistPollInterval = 500ms;
+// The segments that are searched for one's late audio. They span kMaxAudioLateness also with a gap after each
+// frame.
+constexpr uint32_t kLateAudioSegmentCount = kMaxAudioLateness / kMaxRecordedFrameInterval + 2;
 
 using Parameters = decltype(ApiRequest::path_parameters);
 
@@ -153,32 +157,47 @@ void SendPlaylist(const PlaybackContext& context, const std::shared_ptr<TaskSet>
                  });
 }
 
-// A segment without data in `segments` plays as a gap.
-Result<Bytes> CreateMediaFile(const std::vector<PlaylistEntry>& parts,
-                              const std::map<uint64_t, Segment>& segments) {
+struct MediaFileSources {
+  std::vector<PlaylistEntry> parts;
+  std::map<uint64_t, Segment> segments;
+};
+
+Result<Bytes> CreateMediaFile(const MediaFileSources& sources) {
   Bytes file;
-  for (const PlaylistEntry& part : parts) {
-    std::optional<TimeDelta> audio_start_time;
-    if (const auto& predecessor = part.audio_predecessor)
-      audio_start_time = FindAudioStartTime(*predecessor, segments.at(predecessor->segment_index));
-    if (!part.segment_index || segments.at(*part.segment_index).data.empty()) {
-      AppendBytes(file, CreateGapSegment(part.start_time, part.duration, part.video_ticks, audio_start_time));
-      continue;
-    }
-    const Result<Bytes> data = CreateMediaSegment(segments.at(*part.segment_index), part.start_time,
-                                                  part.video_ticks, audio_start_time);
+  for (const PlaylistEntry& part : sources.parts) {
+    const Result<Bytes> data = CreateMediaSegment(part, sources.segments);
     if (!data) return data.GetError();
     AppendBytes(file, *data);
   }
   return file;
 }
 
-Task<Result<std::map<uint64_t, Segment>>> ReadSegments(RecordingService& service, RecordingId recording_id,
-                                                       std::vector<PlaylistEntry> parts, bool is_strict) {
+// Sets `part.late_audio_sources` from the segments that are saved by now.
+Task<Status> FindLateAudioSources(RecordingService& service, RecordingId recording_id, PlaylistEntry& part) {
+  if (!part.segment_index && !part.audio_predecessor) co_return kOk;
+  // A gap plays only the late audio of the segment before it.
+  const uint64_t index = part.segment_index ? *part.segment_index : part.audio_predecessor->segment_index;
+  const TimeDelta start_time = part.segment_index ? part.start_time : part.audio_predecessor->start_time;
+  Channel<Result<std::vector<TimelineSegment>>> listings;
+  service.ListSegments(recording_id, index, kLateAudioSegmentCount, listings.CreateCallback());
+  Result<std::vector<TimelineSegment>> segments = co_await listings.Receive();
+  if (!segments) co_return segments.GetError();
+  if (segments->empty() || segments->front().index != index) co_return kOk;
+  const PlaylistEntry entry =
+      CreatePlaylist({.segments = *std::move(segments)}, PlaylistKind::kSnapshot).entries.front();
+  for (const LateAudioSource& source : entry.late_audio_sources)
+    part.late_audio_sources.push_back(
+        {source.segment_index, source.start_time - entry.start_time + start_time});
+  co_return kOk;
+}
+
+Task<Result<MediaFileSources>> ReadSegments(RecordingService& service, RecordingId recording_id,
+                                            std::vector<PlaylistEntry> parts, bool is_strict) {
   std::map<uint64_t, Segment> segments;
-  for (const PlaylistEntry& part : parts) {
-    if (part.segment_index) segments.try_emplace(*part.segment_index);
-    if (part.audio_predecessor) segments.try_emplace(part.audio_predecessor->segment_index);
+  for (PlaylistEntry& part : parts) {
+    const Status status = co_await FindLateAudioSources(service, recording_id, part);
+    if (!status) co_return status.GetError();
+    for (const uint64_t index : ListSourceSegments(part)) segments.try_emplace(index);
   }
   for (auto& entry : segments) {
     Channel<Result<Segment>> reads;
@@ -193,7 +212,7 @@ Task<Result<std::map<uint64_t, Segment>>> ReadSegments(RecordingService& service
                                                                  &PlaylistEntry::segment_index) == 0;
     if (segment.GetError().code != ErrorCode::kDataCorrupted || !may_substitute) co_return segment.GetError();
   }
-  co_return segments;
+  co_return MediaFileSources{std::move(parts), std::move(segments)};
 }
 
 void SendMediaFile(const PlaybackContext& context, const std::shared_ptr<TaskSet>& tasks,
@@ -202,10 +221,10 @@ void SendMediaFile(const PlaybackContext& context, const std::shared_ptr<TaskSet
   if (!parts) return responder(MakeErrorResponse(parts.GetError()));
   tasks->AddTask(ReadSegments(context.service, request.path_parameters.at("id"), *parts,
                               request.query_parameters.contains("strict")),
-                 [&worker_pool = context.worker_pool, parts = *parts,
-                  responder = std::move(responder)](Result<std::map<uint64_t, Segment>> segments) {
-                   if (!segments) return responder(MakeErrorResponse(segments.GetError()));
-                   RespondWithMp4(worker_pool, std::bind_front(CreateMediaFile, parts, std::move(*segments)),
+                 [&worker_pool = context.worker_pool,
+                  responder = std::move(responder)](Result<MediaFileSources> sources) {
+                   if (!sources) return responder(MakeErrorResponse(sources.GetError()));
+                   RespondWithMp4(worker_pool, std::bind_front(CreateMediaFile, std::move(*sources)),
                                   responder);
                  });
 }

@@ -6,6 +6,7 @@
 #include <boost/json/parse.hpp>
 
 #include "gateway/api/playback_routes.h"
+#include "pipeline/audio/audio_codec.h"
 #include "recording/playback/playlist.h"
 #include "testing/fake_cluster/fake_cluster.h"
 
@@ -133,6 +134,79 @@ TEST_F(RecordingRoutesTest, PlaysSegmentThatTurnsOutCorruptAsGap) {
   const std::string target = fmt::format("/{}/hls/{}", id, ListPlaylistUris(playlist).at(1));
   EXPECT_EQ(SendRequest("GET", target).content_type, "video/mp4");
   EXPECT_EQ(SendRequest("GET", target + "?strict").status, 500);
+}
+
+class LateAudioTest : public RecordingRoutesTest {
+ protected:
+  CaptureTime GetCaptureTime() {
+    return CaptureTime(cluster.GetNode(0).host.GetWallTime().time_since_epoch());
+  }
+
+  void WriteFrames(RecordingSink& sink, int frame_count) {
+    for (; frame_count > 0; --frame_count, ++sequence) {
+      sink.WriteFrame(std::make_shared<Frame>(Frame{.position = {0, GetCaptureTime()},
+                                                    .sequence = sequence,
+                                                    .is_keyframe = sequence % 60 == 0,
+                                                    .payload = {'a', 'b'}}));
+      world.RunFor(33'333us);
+    }
+  }
+  // Writes 4 s of speech that ended `age` ago, in packets that all differ.
+  void WriteLateSpeech(RecordingSink& sink, TimeDelta age = {}) {
+    const auto encoder = CreateAudioEncoder(Codec::kOpus, 48'000);
+    for (int index = 0; index < 200; ++index) {
+      payloads.push_back(encoder->EncodePacket(GenerateTone(400 + index, 10, 48'000)));
+      sink.WriteLateAudio(GetCaptureTime() - age - 4s + index * kAudioPacketDuration,
+                          std::make_shared<Frame>(Frame{.payload = payloads.back()}));
+    }
+  }
+  std::string ReadPlaylist() { return SendRequest("GET", "/" + id + "/hls/live.m3u8").body; }
+  void ExpectSpeechOnceAndInOrder() {
+    std::string file;
+    for (const std::string& uri : ListPlaylistUris(ReadPlaylist()))
+      file += SendRequest("GET", fmt::format("/{}/hls/{}", id, uri)).body;
+    size_t previous_offset = 0;
+    for (const Bytes& payload : payloads) {
+      const size_t offset = file.find(AsText(payload));
+      ASSERT_NE(offset, std::string::npos) << "packet_index=" << &payload - payloads.data();
+      ASSERT_EQ(offset, file.rfind(AsText(payload)));
+      ASSERT_GT(offset, std::exchange(previous_offset, offset));
+    }
+  }
+
+  const std::string id{RequestJson("POST", "", R"({"call_id": "a"})").at("recording_id").as_string()};
+  uint32_t sequence = 0;
+  std::vector<Bytes> payloads;
+};
+
+TEST_F(LateAudioTest, PlaysInSegmentsThatWereAlreadySavedAndChangesNoListedUri) {
+  const auto sink = services[1].CreateWriter(id, Epoch{7}, [] {});
+  WriteFrames(*sink, 299);
+  const std::string playlist = ReadPlaylist();
+  WriteLateSpeech(*sink);
+  WriteFrames(*sink, 100);
+  RequestJson("POST", "/" + id + "/stop");
+  EXPECT_THAT(ReadPlaylist(), testing::StartsWith(playlist));
+  ExpectSpeechOnceAndInOrder();
+}
+
+TEST_F(LateAudioTest, PlaysInSegmentsOfThePreviousWriterAndUpToTheStop) {
+  WriteFrames(*services[1].CreateWriter(id, Epoch{7}, [] {}), 180);
+  const auto sink = services[2].CreateWriter(id, Epoch{8}, [] {});
+  WriteFrames(*sink, 30);
+  WriteLateSpeech(*sink);
+  RequestJson("POST", "/" + id + "/stop");
+  ExpectSpeechOnceAndInOrder();
+}
+
+TEST_F(LateAudioTest, PlaysUpToAGap) {
+  WriteFrames(*services[1].CreateWriter(id, Epoch{7}, [] {}), 180);
+  world.RunFor(500ms);
+  const auto sink = services[2].CreateWriter(id, Epoch{8}, [] {});
+  WriteLateSpeech(*sink, 500ms);
+  WriteFrames(*sink, 30);
+  RequestJson("POST", "/" + id + "/stop");
+  ExpectSpeechOnceAndInOrder();
 }
 
 TEST_F(RecordingRoutesTest, RejectsMalformedRequests) {

@@ -9,6 +9,8 @@ namespace ronde {
 // A longer interval between two frames is a gap in the recording, and the second must be a keyframe. A lower
 // value would mark a busy encoder's skipped pictures too, and add a keyframe for each.
 inline constexpr TimeDelta kMaxRecordedFrameInterval = 150ms;
+// How far in the past late audio can be: the longest burst that `AudioIngress` admits.
+inline constexpr TimeDelta kMaxAudioLateness = 5s;
 
 // Where the encoder of a composite writes one epoch of a recording. Destroying the sink finishes it: the
 // buffered frames are saved in the background.
@@ -23,8 +25,9 @@ class RecordingSink {
   virtual void MarkReducedRate() = 0;
   // Takes the Opus packets of the call's mix in order. `time` is on the composite's timeline.
   virtual void WriteAudio(CaptureTime time, const FramePointer& packet) = 0;
-  // Shows the last frame for `duration` longer, so that the audio of that time is saved. No frame may follow.
-  virtual void ExtendLastFrame(TimeDelta duration) = 0;
+  // Takes a speaker's Opus packet that missed the mix of `time`. It is saved with the segment in progress,
+  // and playback adds it to the mix, also to that of an earlier segment or epoch.
+  virtual void WriteLateAudio(CaptureTime time, const FramePointer& packet) = 0;
   // `callback` runs if the recording's stop finishes the sink before its owner does, and may still write.
   virtual void SetFinishCallback(std::function<void()> callback) = 0;
 };

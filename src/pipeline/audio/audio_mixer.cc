@@ -5,11 +5,14 @@
 namespace ronde {
 namespace {
 
-// In dB per packet. Speech at -25 dBov stays in the mix for 600 ms after its end.
-constexpr int kPeakDecay = 1;
 // A tick waits this long for a speaker's packet, so that slight jitter costs neither a hole nor a constant
 // delay. The listeners see the wait as jitter.
 constexpr TimeDelta kTickTimeout = 40ms;
+
+// Returns the first tick from `time` on, of a clock that has a tick at `tick_time`.
+Timestamp RoundUpToTick(Timestamp time, Timestamp tick_time) {
+  return tick_time + std::chrono::ceil<AudioPacketCount>(time - tick_time);
+}
 
 }  // namespace
 
@@ -42,6 +45,30 @@ void AudioMixer::AddPacket(const FramePointer& packet) {
   buffers_.try_emplace(packet->participant_id, max_delay_, counters_)
       .first->second.AddPacket(packet, now, tick_time_);
   if (now >= tick_time_ || !tick_timer_.IsRunning()) MixDueTicks();
+}
+
+std::optional<Timestamp> AudioMixer::FindPastTick(ParticipantId participant_id, Timestamp time) const {
+  if (const auto buffer = buffers_.find(participant_id); buffer != buffers_.end()) {
+    if (!buffer->second.IsEmpty()) return std::nullopt;
+    time = std::max(time, buffer->second.GetLastTickTime() + kAudioPacketDuration);
+  }
+  if (tick_timer_.IsRunning()) time = RoundUpToTick(time, tick_time_);
+  return time < scheduler_.GetNow() ? std::optional(time) : std::nullopt;
+}
+
+void AudioMixer::SkipPacket(ParticipantId participant_id, FramePosition position, Timestamp tick_time) {
+  const Timestamp now = scheduler_.GetNow();
+  buffers_.try_emplace(participant_id, max_delay_, counters_)
+      .first->second.SkipPacket(position, tick_time, now);
+  if (tick_timer_.IsRunning()) return;
+  // With the same phase, the next packet follows without a hole.
+  tick_time_ = RoundUpToTick(std::max(tick_time_, now), tick_time);
+  tick_timer_.StartAt(tick_time_);
+}
+
+std::optional<Timestamp> AudioMixer::FindLastTick(ParticipantId participant_id) const {
+  const auto buffer = buffers_.find(participant_id);
+  return buffer != buffers_.end() ? std::optional(buffer->second.GetLastTickTime()) : std::nullopt;
 }
 
 TimeDelta AudioMixer::FlushBuffers() {
@@ -99,7 +126,7 @@ void AudioMixer::SelectInputs() {
       UpdateOwnBus(speaker);
     }
     MixInput& input = speaker.input;
-    input.peak_level = std::min<int>(entry.packet->audio_level, input.peak_level + kPeakDecay);
+    input.UpdatePeakLevel(entry.packet->audio_level);
     if (entry.merged_packet)
       input.peak_level = std::min<int>(entry.merged_packet->audio_level, input.peak_level);
     input.entry = std::move(entry);

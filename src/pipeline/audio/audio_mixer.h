@@ -30,6 +30,14 @@ class AudioMixer {
   Registration AddListener(ParticipantId participant_id, OutputCallback on_output);
   // `packet` is in the form that `AudioIngress` produces. Does nothing while there is no listener.
   void AddPacket(const FramePointer& packet);
+  // Returns the first tick from `time` on that follows the source's previous packets, unless it is still to
+  // come.
+  std::optional<Timestamp> FindPastTick(ParticipantId participant_id, Timestamp time) const;
+  // The source's packet at `position` is played elsewhere at `tick_time`, and its next one must follow that.
+  // The source must have no buffered packet.
+  void SkipPacket(ParticipantId participant_id, FramePosition position, Timestamp tick_time);
+  // Returns nothing if the source has had no packet for a while.
+  std::optional<Timestamp> FindLastTick(ParticipantId participant_id) const;
   // Drops the buffered packets of each source for which `should_discard` returns true.
   void DiscardBuffers(const std::function<bool(ParticipantId, const JitterBuffer&)>& should_discard) {
     std::erase_if(buffers_, [&](const auto& entry) { return should_discard(entry.first, entry.second); });

@@ -7,13 +7,9 @@
 namespace ronde {
 namespace {
 
-// 200 ms of jitter on packets of 120 ms. The delay that a longer stall adds is removed at once.
-constexpr TimeDelta kMaxLateness = 320ms;
 // A peak of lateness keeps its delay for one to two windows. With shorter ones, each periodic stall is a
 // hole.
 constexpr TimeDelta kJitterWindow = 5s;
-// Lateness decays by this fraction of the media time, so that a slow clock or a longer path is not jitter.
-constexpr int kLatenessDecayDivisor = 50;
 // Longer than kMaxLateness, so that it spans a burst.
 constexpr TimeDelta kDelayWindow = 500ms;
 // Speech catches up by one packet per interval. A shorter one is more audible.
@@ -53,6 +49,13 @@ void JitterBuffer::AddPacket(const FramePointer& packet, Timestamp now, Timestam
     counters_.Increment("audio_mix_packets_dropped");
   }
   UpdateExcessDelay(now);
+}
+
+void JitterBuffer::SkipPacket(FramePosition position, Timestamp tick_time, Timestamp now) {
+  position_ = position;
+  arrival_time_ = now;
+  tick_time_ = tick_time;
+  lateness_ = {};
 }
 
 JitterBuffer::Entry JitterBuffer::TakeEntry() {

@@ -19,6 +19,11 @@ constexpr bool IsSpeechLevel(int level) { return level <= 55; }
 // else by crossfading two packets into one.
 class JitterBuffer {
  public:
+  // 200 ms of jitter on packets of 120 ms. The delay that a longer stall adds is removed at once.
+  static constexpr TimeDelta kMaxLateness = 320ms;
+  // Lateness decays by this fraction of the media time, so that a slow clock or a longer path is not jitter.
+  static constexpr int kLatenessDecayDivisor = 50;
+
   struct Entry {
     Timestamp tick_time;
     Timestamp arrival_time;
@@ -32,6 +37,10 @@ class JitterBuffer {
 
   // `next_tick_time` is the first tick that is not mixed yet. Ignores a packet that is out of order.
   void AddPacket(const FramePointer& packet, Timestamp now, Timestamp next_tick_time);
+  // The packet at `position` is played elsewhere, at `tick_time`. Requires an empty buffer.
+  void SkipPacket(FramePosition position, Timestamp tick_time, Timestamp now);
+  // Of the latest packet.
+  Timestamp GetLastTickTime() const { return tick_time_; }
   bool IsEmpty() const { return entries_.empty(); }
   // True if it holds more than any jitter needs, as after a stall.
   bool HasBacklog() const;

@@ -8,28 +8,32 @@ namespace {
 
 // In dB. Among microphones that are all below the speech level, a louder one takes over by this margin.
 constexpr int kReplacementMargin = 6;
-
-SampleView GetSamples(MixInput& input, int sample_rate) {
-  if (!input.samples.empty()) return input.samples;
-  if (!input.decoder) input.decoder = CreateAudioDecoder(Codec::kOpus, sample_rate);
-  const auto sample_count = static_cast<int>(GetPacketSampleCount(sample_rate));
-  const auto decode_packet = [&](const Frame& packet) {
-    Samples samples = input.decoder->DecodePacket(packet.payload);
-    samples.resize(sample_count);
-    return samples;
-  };
-  input.samples = decode_packet(*input.entry.packet);
-  if (input.entry.merged_packet) {
-    const Samples next_samples = decode_packet(*input.entry.merged_packet);
-    for (int index = 0; index < sample_count; ++index) {
-      input.samples[index] = static_cast<int16_t>(
-          (input.samples[index] * (sample_count - index) + next_samples[index] * index) / sample_count);
-    }
-  }
-  return input.samples;
-}
+// In dB per packet. Speech at -25 dBov stays in the mix for 600 ms after its end.
+constexpr int kPeakDecay = 1;
 
 }  // namespace
+
+void MixInput::UpdatePeakLevel(int level) { peak_level = std::min(level, peak_level + kPeakDecay); }
+
+SampleView MixInput::GetSamples(int sample_rate) {
+  if (!samples.empty()) return samples;
+  if (!decoder) decoder = CreateAudioDecoder(Codec::kOpus, sample_rate);
+  const auto sample_count = static_cast<int>(GetPacketSampleCount(sample_rate));
+  const auto decode_packet = [&](const Frame& packet) {
+    Samples decoded = decoder->DecodePacket(packet.payload);
+    decoded.resize(sample_count);
+    return decoded;
+  };
+  samples = decode_packet(*entry.packet);
+  if (entry.merged_packet) {
+    const Samples next_samples = decode_packet(*entry.merged_packet);
+    for (int index = 0; index < sample_count; ++index) {
+      samples[index] = static_cast<int16_t>(
+          (samples[index] * (sample_count - index) + next_samples[index] * index) / sample_count);
+    }
+  }
+  return samples;
+}
 
 MixBus::MixBus(Counters& counters, Codec codec, MixObserver observer)
     : codec_(codec),
@@ -72,7 +76,7 @@ FramePointer MixBus::EncodeMix(const MixInputList& inputs) {
   std::vector<int> sums(GetPacketSampleCount(sample_rate));
   boost::container::static_vector<FramePointer, 2 * kMaxMixedSpeakers> packets;
   for (MixInput* input : inputs) {
-    std::ranges::transform(sums, GetSamples(*input, sample_rate), sums.begin(), std::plus());
+    std::ranges::transform(sums, input->GetSamples(sample_rate), sums.begin(), std::plus());
     packets.push_back(input->entry.packet);
     if (input->entry.merged_packet) packets.push_back(input->entry.merged_packet);
   }

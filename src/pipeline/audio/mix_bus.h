@@ -21,6 +21,11 @@ struct MixInput {
   int peak_level = kSilentAudioLevel;
   // Null until one of the speaker's packets is decoded.
   std::unique_ptr<AudioDecoder> decoder;
+
+  // Call once per packet.
+  void UpdatePeakLevel(int level);
+  // Requires a packet.
+  SampleView GetSamples(int sample_rate);
 };
 using MixInputList = boost::container::static_vector<MixInput*, kMaxMixedSpeakers>;
 

@@ -17,8 +17,6 @@ constexpr TimeDelta kMaxHandoverInterval = 150ms;
 // The first picture waits this long for a tile whose frames reach this node later than the predecessor's. The
 // tile is then left out until it has caught up.
 constexpr TimeDelta kCatchUpTimeout = 100ms;
-// Of 20 ms each. They cover the time by which a successor's first picture is backdated.
-constexpr size_t kMaxPendingAudioCount = 50;
 // Removed tiles are kept for their transit times.
 constexpr size_t kMaxTileCount = 4 * kMaxCompositeTiles;
 
@@ -37,12 +35,7 @@ Compositor::Compositor(const RenditionEnvironment& environment, RenditionOutput&
                     environment.scheduler.GetNow().time_since_epoch()),
       tick_time_(environment.scheduler.GetNow()),
       frame_timer_(environment.scheduler, [this] { HandleTick(); }),
-      recording_audio_(environment, [this](Timestamp time, const FramePointer& packet) {
-        last_input_time_ = environment_.scheduler.GetNow();
-        if (pending_audio_.size() == kMaxPendingAudioCount) pending_audio_.erase(pending_audio_.begin());
-        pending_audio_.emplace_back(time, packet);
-        if (output_.GetLastPosition()) WritePendingAudio();
-      }) {
+      recording_audio_(environment, output, clock_offset_) {
   output.SetCallbacks({.on_ready = [this] { ComposeDuePicture(); },
                        .on_position_reported =
                            [this](FramePosition position) {
@@ -50,7 +43,7 @@ Compositor::Compositor(const RenditionEnvironment& environment, RenditionOutput&
                              if (position.capture_time > GetCaptureTime(environment_.scheduler.GetNow()))
                                AdvanceClock(position);
                            },
-                       .flush_recording_audio = [this] { return recording_audio_.FlushBuffers(); }});
+                       .flush_recording_audio = [this] { recording_audio_.FlushPackets(); }});
   frame_timer_.StartPeriodic(GetFrameInterval(format_));
 }
 
@@ -125,6 +118,7 @@ void Compositor::ContinueAfter(const ProducerProgress& progress) {
   catch_up_deadline_ = environment_.scheduler.GetNow() + kCatchUpTimeout;
   const FramePosition position = progress.position;
   AdvanceClock(position);
+  recording_audio_.ContinueAfter(progress.audio);
   continuation_time_ = position.capture_time + GetFrameInterval(format_) - 2 * kCompositeTimePeriod;
 }
 
@@ -153,11 +147,6 @@ void Compositor::HandleFrame(Tile& tile, const Frame& frame, const ImagePointer&
   tile.has_input = true;
   tile.position = frame.position;
   tile.state.AddFrame(frame, *capture_time, last_input_time_, image);
-}
-
-void Compositor::WritePendingAudio() {
-  for (const auto& [time, packet] : pending_audio_) output_.WriteRecordingAudio(GetCaptureTime(time), packet);
-  pending_audio_.clear();
 }
 
 // A picture that is due while the encoder is busy is composed when it is ready, from the tiles of that
@@ -193,7 +182,7 @@ void Compositor::ComposeDuePicture() {
     picture.scene.tiles.push_back({tile->cell, tile->state.GetShownImage(), tile->name, is_frozen});
   }
   picture.scene.tiles.insert(picture.scene.tiles.end(), name_tiles_.begin(), name_tiles_.end());
-  WritePendingAudio();
+  recording_audio_.StartWriting();
   output_.EncodePicture(std::move(picture));
 }
 

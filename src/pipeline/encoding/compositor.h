@@ -17,9 +17,12 @@ class Compositor : public PictureProducer {
   Compositor(const RenditionEnvironment& environment, RenditionOutput& output);
 
   void SetContent(const StartRenditionRequest& request) override;
-  Timestamp GetLastInputTime() const override { return last_input_time_; }
+  Timestamp GetLastInputTime() const override {
+    return std::max(last_input_time_, recording_audio_.GetLastInputTime());
+  }
   bool HasAllInputs() const override;
   std::map<SourceId, FramePosition> GetTilePositions() const override;
+  std::optional<AudioProgress> ReleaseAudio() override { return recording_audio_.ReleaseSpeakers(); }
   void ContinueAfter(const ProducerProgress& progress) override;
   // See HideFrozenTileMessage.
   void HideFrozenTile(SourceId source, TimeDelta capture_time);
@@ -50,7 +53,6 @@ class Compositor : public PictureProducer {
   void EraseRemovedTiles();
   void HandleTick();
   void ComposeDuePicture();
-  void WritePendingAudio();
   CaptureTime GetCaptureTime(Timestamp now) const {
     return CaptureTime(now.time_since_epoch() + clock_offset_);
   }
@@ -74,8 +76,6 @@ class Compositor : public PictureProducer {
   bool is_picture_due_ = false;
   Timestamp tick_time_;  // When the latest tick of `frame_timer_` was due.
   Timer frame_timer_;
-  // The mix from before the first picture, when the recording has no writer and no timeline yet.
-  std::vector<std::pair<Timestamp, FramePointer>> pending_audio_;
   RecordingAudio recording_audio_;
 };
 

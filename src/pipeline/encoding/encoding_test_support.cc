@@ -19,7 +19,7 @@ class TestSink : public RecordingSink {
   void WriteAudio(CaptureTime time, const FramePointer& packet) override {
     recording_.audio.emplace_back(time, packet);
   }
-  void ExtendLastFrame(TimeDelta duration) override { recording_.last_frame_extension = duration; }
+  void WriteLateAudio(CaptureTime time, const FramePointer& packet) override { WriteAudio(time, packet); }
   void SetFinishCallback(std::function<void()> callback) override {
     recording_.on_finish = std::move(callback);
   }

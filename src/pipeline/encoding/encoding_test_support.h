@@ -57,7 +57,6 @@ struct TestRecording {
   Epoch epoch{};
   std::vector<FramePointer> frames;
   std::vector<std::pair<CaptureTime, FramePointer>> audio;
-  TimeDelta last_frame_extension{};
   std::function<void()> on_finish;
   bool is_finished = false;
 };

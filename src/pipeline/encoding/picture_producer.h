@@ -16,6 +16,8 @@ class PictureProducer {
   // True once each source has delivered a decodable frame.
   virtual bool HasAllInputs() const = 0;
   virtual std::map<SourceId, FramePosition> GetTilePositions() const { return {}; }
+  // Writes all audio that has arrived to the recording, before a handover.
+  virtual std::optional<AudioProgress> ReleaseAudio() { return std::nullopt; }
   // Continues the stream of a predecessor.
   virtual void ContinueAfter(const ProducerProgress& progress) = 0;
 };

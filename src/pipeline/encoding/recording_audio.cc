@@ -3,17 +3,170 @@
 namespace ronde {
 namespace {
 
-// As long as the longest burst that `AudioIngress` admits: in a recording, late speech is better than none.
-constexpr TimeDelta kMaxRecordingDelay = 5s;
+// A burst ends once its transit time has not fallen by kMinBurstProgress for this long. It exceeds the
+// longest packet of a sender, 120 ms. A crash loses the packets that are held meanwhile.
+constexpr TimeDelta kBurstTimeout = 200ms;
+constexpr TimeDelta kMinBurstProgress = 10ms;
+// A smaller fall of the transit time may be jitter.
+constexpr TimeDelta kMinCatchUpDuration = 160ms;
+// A speaker's transit time is kept for this long after its last packet.
+constexpr TimeDelta kSpeakerLifetime = 10min;
+// Audio beyond a writer's last frame is played with its successor's first segment, which is longer.
+constexpr TimeDelta kMaxHandoverBacklog = 800ms;
+
+Timestamp GetArrivalTime(const Frame& packet, TimeDelta transit_time) {
+  return Timestamp(packet.position.capture_time.time_since_epoch() + transit_time);
+}
 
 }  // namespace
 
-RecordingAudio::RecordingAudio(const RenditionEnvironment& environment, PacketCallback on_packet)
-    : mixer_(environment.scheduler, environment.counters, Codec::kOpus, nullptr, kMaxRecordingDelay),
+bool RecordingAudio::Speaker::IsCatchingUp() const {
+  return transit_time && burst->first_transit_time - burst->min_transit_time >= kMinCatchUpDuration;
+}
+
+RecordingAudio::RecordingAudio(const RenditionEnvironment& environment, RenditionOutput& output,
+                               const TimeDelta& clock_offset)
+    : scheduler_(environment.scheduler),
+      output_(output),
+      clock_offset_(clock_offset),
+      passed_packet_count_(environment.counters.GetCounter("audio_mix_packets_passed")),
+      burst_timer_(scheduler_, [this] { EndBursts(scheduler_.GetNow()); }),
+      mixer_(scheduler_, environment.counters, Codec::kOpus, nullptr, kMaxAudioLateness),
       listener_(mixer_.AddListener(ParticipantId{},
-                                   [on_packet = std::move(on_packet)](const MixOutput& output) {
-                                     on_packet(output.time, output.packet);
+                                   [this](const MixOutput& mix) {
+                                     if (flushed_outputs_) return flushed_outputs_->push_back(mix);
+                                     output_.WriteRecordingAudio(GetCaptureTime(mix.time), mix.packet);
                                    })),
-      subscriptions_(environment.router, std::bind_front(&AudioMixer::AddPacket, &mixer_)) {}
+      subscriptions_(environment.router, std::bind_front(&RecordingAudio::AddPacket, this)) {}
+
+void RecordingAudio::ContinueAfter(const std::optional<AudioProgress>& progress) {
+  if (!progress) return speakers_.clear();
+  for (const auto& [participant_id, last_packet] : *progress) {
+    const FramePosition position = last_packet.position;
+    Speaker& speaker = speakers_[participant_id];
+    if (speaker.position.generation < position.generation) speaker = {};
+    speaker.position = std::max(speaker.position, position);
+    speaker.arrival_time = scheduler_.GetNow();
+    if (speaker.burst)
+      std::erase_if(speaker.burst->packets, [&](const auto& packet) { return packet->position <= position; });
+    mixer_.SkipPacket(participant_id, position,
+                      Timestamp(last_packet.time.time_since_epoch() - clock_offset_));
+  }
+}
+
+void RecordingAudio::StartWriting() {
+  if (!std::exchange(is_writing_, true)) EndBursts(scheduler_.GetNow());
+}
+
+void RecordingAudio::FlushPackets() {
+  EndBursts(Timestamp::max());
+  // A shorter backlog is the ordinary delay of a jitter buffer, which no listener has heard yet.
+  FlushMixer(kMaxRecordedFrameInterval);
+}
+
+AudioProgress RecordingAudio::ReleaseSpeakers() {
+  EndBursts(Timestamp::max());
+  AudioProgress progress;
+  for (const auto& [participant_id, speaker] : speakers_) {
+    if (const std::optional<Timestamp> time = mixer_.FindLastTick(participant_id))
+      progress[participant_id] = {speaker.position, GetCaptureTime(*time)};
+  }
+  const TimeDelta shift = FlushMixer(kMaxHandoverBacklog);
+  for (auto& [participant_id, last_packet] : progress) last_packet.time -= shift;
+  return progress;
+}
+
+void RecordingAudio::AddPacket(const FramePointer& packet) {
+  const Timestamp now = last_input_time_ = scheduler_.GetNow();
+  const auto entry = speakers_.find(packet->participant_id);
+  if (entry == speakers_.end()) {
+    std::erase_if(speakers_,
+                  [&](const auto& other) { return now - other.second.arrival_time > kSpeakerLifetime; });
+  } else if (packet->position <= entry->second.position) {
+    return;
+  } else if (packet->position.generation != entry->second.position.generation) {
+    if (is_writing_ && entry->second.burst) EndBurst(entry->second);
+    speakers_.erase(entry);
+  }
+  Speaker& speaker = speakers_[packet->participant_id];
+  speaker.position = packet->position;
+  speaker.arrival_time = now;
+  const TimeDelta transit_time = now - GetArrivalTime(*packet, 0us);
+  if (speaker.burst || !speaker.transit_time ||
+      transit_time - *speaker.transit_time > JitterBuffer::kMaxLateness)
+    return ExtendBurst(speaker, packet, transit_time);
+  speaker.transit_time = std::min(
+      transit_time, *speaker.transit_time + kAudioPacketDuration / JitterBuffer::kLatenessDecayDivisor);
+  mixer_.AddPacket(packet);
+}
+
+void RecordingAudio::ExtendBurst(Speaker& speaker, const FramePointer& packet, TimeDelta transit_time) {
+  const Timestamp now = scheduler_.GetNow();
+  if (!speaker.burst) speaker.burst = {{}, transit_time, transit_time, transit_time, now + kBurstTimeout};
+  Burst& burst = *speaker.burst;
+  burst.packets.push_back(packet);
+  burst.min_transit_time = std::min(burst.min_transit_time, transit_time);
+  if (burst.progress_transit_time - transit_time >= kMinBurstProgress) {
+    burst.progress_transit_time = transit_time;
+    burst.deadline = now + kBurstTimeout;
+  }
+  const bool is_full = std::ssize(burst.packets) * kAudioPacketDuration > kMaxAudioLateness;
+  if (!is_writing_) {
+    if (is_full) burst.packets.pop_front();
+    return;
+  }
+  if (is_full) return EndBurst(speaker);
+  burst_timer_.StartNoLaterThan(burst.deadline);
+  if (!speaker.IsCatchingUp()) return;
+  speaker.transit_time = std::min(*speaker.transit_time, transit_time);
+  WriteBurstPackets(speaker);
+}
+
+void RecordingAudio::EndBurst(Speaker& speaker) {
+  if (!speaker.IsCatchingUp()) speaker.transit_time = speaker.burst->min_transit_time;
+  WriteBurstPackets(speaker);
+  speaker.burst.reset();
+}
+
+void RecordingAudio::EndBursts(Timestamp time) {
+  for (auto& [participant_id, speaker] : speakers_) {
+    if (!speaker.burst) continue;
+    if (speaker.burst->deadline <= time) {
+      EndBurst(speaker);
+    } else {
+      burst_timer_.StartNoLaterThan(speaker.burst->deadline);
+    }
+  }
+}
+
+void RecordingAudio::WriteBurstPackets(Speaker& speaker) {
+  const Timestamp min_time = scheduler_.GetNow() - kMaxAudioLateness;
+  for (const FramePointer& packet : std::exchange(speaker.burst->packets, {})) {
+    const std::optional<Timestamp> tick_time = mixer_.FindPastTick(
+        packet->participant_id, std::max(min_time, GetArrivalTime(*packet, *speaker.transit_time)));
+    if (tick_time) {
+      mixer_.SkipPacket(packet->participant_id, packet->position, *tick_time);
+      output_.WriteLateRecordingAudio(GetCaptureTime(*tick_time), packet);
+      ++passed_packet_count_;
+    } else {
+      mixer_.AddPacket(packet);
+    }
+  }
+}
+
+TimeDelta RecordingAudio::FlushMixer(TimeDelta max_backlog) {
+  flushed_outputs_.emplace();
+  const TimeDelta backlog = mixer_.FlushBuffers();
+  const bool is_moved = backlog > max_backlog;
+  for (const MixOutput& mix : *flushed_outputs_) {
+    if (is_moved) {
+      output_.WriteLateRecordingAudio(GetCaptureTime(mix.time - backlog), mix.packet);
+    } else {
+      output_.WriteRecordingAudio(GetCaptureTime(mix.time), mix.packet);
+    }
+  }
+  flushed_outputs_.reset();
+  return is_moved ? backlog : 0us;
+}
 
 }  // namespace ronde

@@ -2,24 +2,83 @@
 
 #include "pipeline/audio/audio_mixer.h"
 #include "pipeline/audio/audio_subscriptions.h"
-#include "pipeline/encoding/rendition_environment.h"
+#include "pipeline/encoding/rendition_messages.h"
+#include "pipeline/encoding/rendition_output.h"
 
 namespace ronde {
 
-// Mixes a call's audio for its recording. A composite shows each tile when it arrives, so each packet gets
-// the time at which a listener hears it, and the senders' clocks play no part in the alignment.
+// Writes a call's audio to its recording (docs/develop/audio.md). A composite shows each tile when it
+// arrives, so a packet gets the time at which a listener hears it, and the senders' clocks play no part in
+// the alignment. A packet that a stall has delayed bypasses the mixer: it is written as late audio, with the
+// time at which it would have arrived.
 class RecordingAudio {
  public:
-  using PacketCallback = std::function<void(Timestamp time, const FramePointer& packet)>;
-
-  RecordingAudio(const RenditionEnvironment& environment, PacketCallback on_packet);
+  // `clock_offset` leads from the monotonic clock to the composite's timeline. All three outlive this object.
+  RecordingAudio(const RenditionEnvironment& environment, RenditionOutput& output,
+                 const TimeDelta& clock_offset);
 
   void SetLocations(std::span<const StreamLocation> locations) { subscriptions_.SetLocations(locations); }
-  // See `AudioMixer::FlushBuffers`.
-  TimeDelta FlushBuffers() { return mixer_.FlushBuffers(); }
+  Timestamp GetLastInputTime() const { return last_input_time_; }
+
+  // Drops the packets that a predecessor has written: without `progress`, all so far. Precedes
+  // `StartWriting`.
+  void ContinueAfter(const std::optional<AudioProgress>& progress);
+  // Packets are held until the first call.
+  void StartWriting();
+  // Writes all packets, at the end of a recording.
+  void FlushPackets();
+  // Writes all packets, and returns where a successor continues.
+  AudioProgress ReleaseSpeakers();
 
  private:
+  // A speaker's packets after a stall, or its first ones, while their transit time falls. A packet's transit
+  // time is its arrival time minus its capture time, and so includes the offset of the sender's clock.
+  struct Burst {
+    // Not written yet.
+    std::deque<FramePointer> packets;
+    TimeDelta first_transit_time{};
+    TimeDelta min_transit_time{};
+    // The value of `min_transit_time` that last extended `deadline`.
+    TimeDelta progress_transit_time{};
+    Timestamp deadline;
+  };
+  struct Speaker {
+    // Of the latest packet.
+    FramePosition position;
+    Timestamp arrival_time;
+    // Of a packet that is on time. Unknown until the first burst ends.
+    std::optional<TimeDelta> transit_time;
+    std::optional<Burst> burst;
+
+    // False for a lasting step of the transit time, as from an RTP clock that has paused.
+    bool IsCatchingUp() const;
+  };
+
+  void AddPacket(const FramePointer& packet);
+  void ExtendBurst(Speaker& speaker, const FramePointer& packet, TimeDelta transit_time);
+  void EndBurst(Speaker& speaker);
+  // Ends the bursts whose deadline is at most `time`.
+  void EndBursts(Timestamp time);
+  void WriteBurstPackets(Speaker& speaker);
+  // If the mixer's backlog exceeds `max_backlog`, it is moved back to end at the present.
+  // Returns the duration by which it was moved.
+  TimeDelta FlushMixer(TimeDelta max_backlog);
+  CaptureTime GetCaptureTime(Timestamp time) const {
+    return CaptureTime(time.time_since_epoch() + clock_offset_);
+  }
+
+  Scheduler& scheduler_;
+  RenditionOutput& output_;
+  const TimeDelta& clock_offset_;
+  // A late packet passes unchanged too.
+  uint64_t& passed_packet_count_;
+  bool is_writing_ = false;
+  Timestamp last_input_time_;
+  std::map<ParticipantId, Speaker> speakers_;
+  Timer burst_timer_;
   AudioMixer mixer_;
+  // Collects the mixer's output during `FlushMixer`.
+  std::optional<std::vector<MixOutput>> flushed_outputs_;
   Registration listener_;
   AudioSubscriptions subscriptions_;
 };

@@ -30,13 +30,12 @@ class RecordingAudioTest : public testing::Test {
   void ScheduleSpeech(TimeDelta start_time, TimeDelta end_time, TimeDelta interval = 20ms,
                       TimeDelta earliest_arrival = 0s) {
     for (int index = 0; start_time + index * interval < end_time; ++index) {
-      auto packet =
-          std::make_shared<Frame>(Frame{.codec = Codec::kOpus,
-                                        .epoch = Epoch{1},
-                                        .participant_id = ParticipantId{7},
-                                        .position = {1, CaptureTime(5h + start_time + index * 20ms)},
-                                        .audio_level = 20,
-                                        .payload = {0xf8, 0xff, 0xfe}});
+      auto packet = std::make_shared<Frame>(Frame{.codec = Codec::kOpus,
+                                                  .epoch = Epoch{1},
+                                                  .participant_id = ParticipantId{7},
+                                                  .position = {1, capture_origin + start_time + index * 20ms},
+                                                  .audio_level = 20,
+                                                  .payload = {0xf8, 0xff, 0xfe}});
       packet->sequence = send_times.size();
       send_times.push_back(start_time + index * interval);
       cluster.nodes.GetNode(1).host.ScheduleTask(origin + std::max(earliest_arrival, send_times.back()),
@@ -66,8 +65,7 @@ class RecordingAudioTest : public testing::Test {
   void ExpectCompleteEnd() {
     const TestRecording& recording = cluster.recordings.at(0);
     EXPECT_GE(recording.audio.back().second->sequence + 2, send_times.size());
-    EXPECT_LT(recording.audio.back().first,
-              recording.frames.back()->position.capture_time + 33ms + recording.last_frame_extension);
+    EXPECT_LT(recording.audio.back().first, recording.frames.back()->position.capture_time + 33ms);
   }
 
   EncodingCluster cluster{2};
@@ -75,6 +73,7 @@ class RecordingAudioTest : public testing::Test {
   const CaptureTime composite_origin{cluster.nodes.GetNode(0).host.GetWallTime().time_since_epoch()};
   const std::unique_ptr<Publication> publication = cluster.routers[1].Publish(StreamId{77}, Epoch{1}, {});
   StartRenditionRequest request = cluster.CreateCompositeRequest();
+  CaptureTime capture_origin{5h};
   std::vector<TimeDelta> send_times;
 };
 
@@ -112,8 +111,49 @@ TEST_F(RecordingAudioTest, RecoversFromLateFirstPacket) {
   RunFor(8s);
   const std::vector<int64_t> offsets_ms = MeasureOffsetsMs(/*max_merged_count=*/20);
   EXPECT_THAT(offsets_ms, testing::Each(testing::Le(400)));
-  ExpectKnownIssue("AUDIO-1", *std::max_element(offsets_ms.begin() + 20, offsets_ms.end()) <= 25);
+  EXPECT_LE(*std::max_element(offsets_ms.begin() + 20, offsets_ms.end()), 25);
   EXPECT_THAT(std::vector(offsets_ms.end() - 100, offsets_ms.end()), testing::Each(testing::Le(25)));
+}
+
+TEST_F(RecordingAudioTest, WritesStalledSpeechAtItsOwnTimeAsSoonAsItArrives) {
+  ScheduleSpeech(1s, 2s);
+  ScheduleSpeech(2s, 6s, 20ms, 6s);
+  RunFor(origin + 6020ms - cluster.world.GetNow());
+  EXPECT_THAT(MeasureOffsetsMs(), testing::Each(testing::Le(25)));
+}
+
+TEST_F(RecordingAudioTest, WritesStalledSpeechAtItsOwnTimeWhileItCatchesUpSlowly) {
+  ScheduleSpeech(1s, 2s);
+  for (TimeDelta time = 2s; time < 12s; time += 20ms) ScheduleSpeech(time, time + 20ms, 20ms, 4s + time / 2);
+  RunFor(13s);
+  EXPECT_THAT(MeasureOffsetsMs(), testing::Each(testing::Le(25)));
+}
+
+TEST_F(RecordingAudioTest, DoesNotTakePausedRtpClockForStall) {
+  ScheduleSpeech(1s, 2s);
+  capture_origin -= 3s;
+  ScheduleSpeech(5s, 7s);
+  RunFor(8s);
+  EXPECT_THAT(MeasureOffsetsMs(), testing::Each(testing::Le(25)));
+}
+
+TEST_F(RecordingAudioTest, StopKeepsSpeechThatFollowedALastingDelay) {
+  for (TimeDelta time = 1s; time < 7s; time += 20ms)
+    ScheduleSpeech(time, time + 20ms, 20ms, std::min<TimeDelta>(time + 2s, 6s));
+  RunFor(6600ms);
+  ExpectKnownIssue("AUDIO-3",
+                   cluster.recordings.at(0).audio.back().second->sequence + 2 >= send_times.size());
+  cluster.recordings.at(0).on_finish();
+  ExpectCompleteEnd();
+}
+
+TEST_F(RecordingAudioTest, KeepsStalledSpeechThatArrivesBetweenTwoWriters) {
+  ScheduleSpeech(1s, 5s, 20ms, 5s);
+  RunFor(4200ms);
+  ASSERT_TRUE(cluster.CallNode(0, StopRenditionRequest{request.call_id, request.key}));
+  cluster.world.RunFor(600ms);
+  RunFor(1s);
+  ExpectKnownIssue("AUDIO-4", !cluster.recordings.at(1).audio.empty());
 }
 
 TEST_F(RecordingAudioTest, SpeechKeepsTheWriterRunningWithoutAController) {
@@ -162,7 +202,7 @@ TEST_F(RecordingAudioTest, HasNoSpeechAfterItsSourceWasMuted) {
   RunFor(4500ms);
   request.audio_locations.clear();
   RunFor(6s);
-  ExpectKnownIssue("CORE-12", cluster.recordings.at(0).audio.back().first - composite_origin < 5200ms);
+  EXPECT_LT(cluster.recordings.at(0).audio.back().first - composite_origin, 5200ms);
 }
 
 TEST_F(RecordingAudioTest, HandoverRepeatsNoPacket) {
@@ -179,15 +219,14 @@ TEST_F(RecordingAudioTest, HandoverRepeatsNoPacket) {
       std::ranges::lower_bound(successor.audio, successor.frames.at(0)->position.capture_time - 120ms, {},
                                &std::pair<CaptureTime, FramePointer>::first);
   ASSERT_NE(first_packet, successor.audio.end());
-  ExpectKnownIssue("CORE-21",
-                   first_packet->second->sequence > cluster.recordings.at(0).audio.back().second->sequence);
+  EXPECT_GT(first_packet->second->sequence, cluster.recordings.at(0).audio.back().second->sequence);
 }
 
 TEST_F(RecordingAudioTest, WriterHasSpeechThatArrivedASecondAgo) {
   ScheduleSpeech(1s, 5s, 20ms, 5s);
   RunFor(5500ms);
   // A crash loses what the writer has not got.
-  ExpectKnownIssue("FIX-16", cluster.recordings.at(0).audio.back().second->sequence + 2 >= send_times.size());
+  EXPECT_GE(cluster.recordings.at(0).audio.back().second->sequence + 2, send_times.size());
 }
 
 }  // namespace

@@ -78,12 +78,22 @@ struct HideFrozenTileMessage {
   RONDE_SERIALIZE(call_id, key, source, capture_time)
 };
 
+// A speaker's last packet in a recording.
+struct SpeakerProgress {
+  FramePosition position;
+  CaptureTime time;  // On the composite's timeline.
+
+  RONDE_SERIALIZE(position, time)
+};
+using AudioProgress = std::map<ParticipantId, SpeakerProgress>;
+
 // Where a rendition's successor continues.
 struct ProducerProgress {
   FramePosition position;                            // Of the last frame.
   std::map<SourceId, FramePosition> tile_positions;  // Of a composite: the newest frame of each source.
+  std::optional<AudioProgress> audio;                // Of a composite, unless its node runs 0.2.0.
 
-  RONDE_SERIALIZE(position, tile_positions)
+  RONDE_SERIALIZE(position, tile_positions, audio)
 };
 
 // From a successor to the owner. Stops the rendition if it runs under `epoch`, and answers with the position

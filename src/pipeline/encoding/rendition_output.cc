@@ -64,10 +64,7 @@ void RenditionOutput::SetRecording(const std::optional<std::string>& recording_i
 }
 
 void RenditionOutput::FlushRecordingAudio() {
-  if (!recording_sink_ || !callbacks_.flush_recording_audio) return;
-  // A shorter backlog is the ordinary delay of a jitter buffer, which a successor has too.
-  const TimeDelta backlog = callbacks_.flush_recording_audio();
-  if (backlog > kMaxRecordedFrameInterval) recording_sink_->ExtendLastFrame(backlog);
+  if (recording_sink_ && callbacks_.flush_recording_audio) callbacks_.flush_recording_audio();
 }
 
 void RenditionOutput::EncodePicture(Picture picture) {

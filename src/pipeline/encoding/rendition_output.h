@@ -13,8 +13,8 @@ struct RenditionOutputCallbacks {
   std::function<void()> on_keyframe_request;
   // A subscriber has seen `position` from another writer.
   std::function<void(FramePosition position)> on_position_reported;
-  // The recording ends. Writes its remaining audio, and returns how far that reaches into the future.
-  std::function<TimeDelta()> flush_recording_audio;
+  // The recording ends, and takes its remaining audio.
+  std::function<void()> flush_recording_audio;
 };
 
 // Encodes the pictures of one rendition and epoch, and writes the frames to the subscribers and the recording
@@ -41,6 +41,9 @@ class RenditionOutput {
   void AddMissedPictures(int64_t count);
   void WriteRecordingAudio(CaptureTime time, const FramePointer& packet) {
     if (recording_sink_) recording_sink_->WriteAudio(time, packet);
+  }
+  void WriteLateRecordingAudio(CaptureTime time, const FramePointer& packet) {
+    if (recording_sink_) recording_sink_->WriteLateAudio(time, packet);
   }
   // Call when a source is withdrawn, so that no later subscriber gets a picture with it.
   void ClearCache() {

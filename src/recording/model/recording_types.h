@@ -156,6 +156,7 @@ struct TimelineSegment {
   uint32_t frame_count = 0;
   uint64_t checksum = 0;  // ComputeHash of the segment's Annex B stream.
   std::vector<NodeId> replicas;
+  bool has_earlier_audio = false;  // See SegmentInfo.
 
   bool IsFrameRateReduced() const;
 };

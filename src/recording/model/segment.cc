@@ -2,8 +2,11 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "base/fixed_layout.h"
 #include "base/hash.h"
+#include "media/model/audio_packet.h"
 
 namespace ronde {
 namespace {
@@ -28,12 +31,17 @@ void SegmentTrack::AddSample(CaptureTime time, ByteView payload, bool is_keyfram
   AppendBytes(payloads, payload);
 }
 
-Segment EncodeSegment(std::span<const FramePointer> frames, CaptureTime end_time, SegmentTrack audio) {
+Segment EncodeSegment(std::span<const FramePointer> frames, CaptureTime end_time, SegmentAudio audio) {
   RONDE_CHECK(!frames.empty() && frames.front()->is_keyframe);
+  // The audio of a predecessor's last segment can end up to one packet after this one's start.
+  const bool has_earlier_audio = std::ranges::any_of(audio.late_tracks, [&](const SegmentTrack& track) {
+    return track.samples.front().time < frames.front()->position.capture_time + kAudioPacketDuration;
+  });
   SegmentBody body;
-  body.tracks.resize(2);
+  body.tracks.resize(1);
+  std::ranges::move(audio.late_tracks, std::back_inserter(body.tracks));
+  body.tracks.push_back(std::move(audio.mix));
   SegmentTrack& video = body.tracks.front();
-  body.tracks.back() = std::move(audio);
   size_t payload_size = 0;
   for (const FramePointer& frame : frames) payload_size += frame->payload.size();
   video.payloads.reserve(payload_size);
@@ -45,7 +53,8 @@ Segment EncodeSegment(std::span<const FramePointer> frames, CaptureTime end_time
                          .end_time = end_time,
                          .frame_count = static_cast<uint32_t>(frames.size()),
                          .checksum = ComputeHash(data),
-                         .video_checksum = ComputeHash(video.payloads)};
+                         .video_checksum = ComputeHash(video.payloads),
+                         .has_earlier_audio = has_earlier_audio};
   return {info, std::move(data)};
 }
 

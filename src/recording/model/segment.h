@@ -22,10 +22,12 @@ struct SegmentInfo {
   bool is_from_predecessor = false;
   // With `is_from_predecessor`, the number of ledgers between that writer's and this one.
   uint8_t skipped_ledger_count = 0;
+  // It has late audio that belongs to earlier segments.
+  bool has_earlier_audio = false;
 
   bool operator==(const SegmentInfo&) const = default;
   RONDE_SERIALIZE(index, file_offset, size, start_time, end_time, frame_count, follows_dropped_frames,
-                  checksum, video_checksum, is_from_predecessor, skipped_ledger_count)
+                  checksum, video_checksum, is_from_predecessor, skipped_ledger_count, has_earlier_audio)
 };
 
 struct Segment {
@@ -57,12 +59,19 @@ struct SegmentTrack {
 // it never waits for a packet. If no segment follows at once, it also holds the audio up to its end.
 inline constexpr TimeDelta kSegmentAudioLag = 120ms;
 
+struct SegmentAudio {
+  SegmentTrack mix{Codec::kOpus};
+  // Packets that playback adds to the mix, by speaker. They can precede the segment by kMaxAudioLateness, and
+  // follow the last segment of a ledger.
+  std::vector<SegmentTrack> late_tracks;
+};
+
 // `frames` are H.264 access units in order, of which the first is a keyframe. Leaves the segment's position
 // in its ledger (`index`, `file_offset` and `follows_dropped_frames`) to the caller.
-Segment EncodeSegment(std::span<const FramePointer> frames, CaptureTime end_time,
-                      SegmentTrack audio = {Codec::kOpus});
+Segment EncodeSegment(std::span<const FramePointer> frames, CaptureTime end_time, SegmentAudio audio = {});
 
-// Returns the tracks in a segment's `data`. The first is the video, which has at least one sample.
+// Returns the tracks in a segment's `data`. The first is the video, which has at least one sample. The last
+// is the mix, unless the video is the only one, and the late tracks are between the two.
 Result<std::vector<SegmentTrack>> DecodeTracks(ByteView data);
 // Returns the H.264 Annex B stream in a segment's `data`.
 Result<Bytes> ExtractVideo(ByteView data);

@@ -29,12 +29,13 @@ bool SegmentAssembler::AddFrame(const FramePointer& frame) {
     const bool is_consecutive = frame->sequence == previous_frame_->sequence + 1;
     const bool is_full = frame_bytes_ >= kMaxSegmentBytes;
     if (!is_consecutive || time - previous_frame_->position.capture_time > kMaxRecordedFrameInterval) {
-      CompleteSegment(std::min(*GetEndTime(), time), frame->is_keyframe && time <= *GetEndTime());
+      CompleteSegment(std::min(*GetEndTime(), time),
+                      frame->is_keyframe && time <= *GetEndTime() ? Successor::kSegment : Successor::kGap);
       has_dropped_frames_ |= !is_consecutive;
       has_lost_frames_ |= !is_consecutive;
     } else if (is_full ||
                (frame->is_keyframe && time - frames_.front()->position.capture_time >= kMinSegmentDuration)) {
-      CompleteSegment(time, frame->is_keyframe);
+      CompleteSegment(time, frame->is_keyframe ? Successor::kSegment : Successor::kGap);
     }
   }
 
@@ -61,12 +62,12 @@ bool SegmentAssembler::AddFrame(const FramePointer& frame) {
 
 void SegmentAssembler::MarkMissingFrames() {
   if (!previous_frame_) return;
-  FlushSegment();
+  if (!frames_.empty()) CompleteSegment(*GetEndTime(), Successor::kGap);
   DropFrames(0);
 }
 
 void SegmentAssembler::FlushSegment() {
-  if (!frames_.empty()) CompleteSegment(*GetEndTime(), false);
+  if (!frames_.empty()) CompleteSegment(*GetEndTime(), Successor::kNone);
 }
 
 std::shared_ptr<const Segment> SegmentAssembler::GetOldestSegment() const {
@@ -80,17 +81,18 @@ void SegmentAssembler::RemoveOldestSegment() {
 
 std::optional<CaptureTime> SegmentAssembler::GetEndTime() const {
   if (!previous_frame_) return std::nullopt;
-  return previous_frame_->position.capture_time + kFrameDuration + last_frame_extension_;
+  return previous_frame_->position.capture_time + kFrameDuration;
 }
 
-void SegmentAssembler::CompleteSegment(CaptureTime end_time, bool has_successor) {
+void SegmentAssembler::CompleteSegment(CaptureTime end_time, Successor successor) {
   if (queued_bytes_ + frame_bytes_ > kMaxQueuedBytes || next_index_ == kMaxLedgerSegments) {
     DropFrames(frames_.size());
   } else {
-    Segment segment =
-        EncodeSegment(frames_, end_time,
-                      audio_.TakeTrack(frames_.front()->position.capture_time - kSegmentAudioLag,
-                                       has_successor ? end_time - kSegmentAudioLag : end_time));
+    Segment segment = EncodeSegment(
+        frames_, end_time,
+        audio_.TakeAudio(frames_.front()->position.capture_time - kSegmentAudioLag,
+                         successor == Successor::kSegment ? end_time - kSegmentAudioLag : end_time,
+                         successor == Successor::kNone));
     segment.info.follows_dropped_frames = std::exchange(has_dropped_frames_, false);
     QueueSegment(std::move(segment));
   }

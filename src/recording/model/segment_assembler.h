@@ -19,11 +19,13 @@ class SegmentAssembler {
   // Returns true if the caller should request a keyframe.
   [[nodiscard]] bool AddFrame(const FramePointer& frame);
   void AddAudio(CaptureTime time, const FramePointer& packet) { audio_.AddPacket(time, packet); }
+  // See `AudioBuffer::AddLatePacket`.
+  [[nodiscard]] bool AddLateAudio(CaptureTime time, const FramePointer& packet) {
+    return audio_.AddLatePacket(time, packet);
+  }
   // The encoder has failed to produce the frames before the next one. Does nothing before the first frame.
   void MarkMissingFrames();
-  // See `RecordingSink::ExtendLastFrame`.
-  void ExtendLastFrame(TimeDelta duration) { last_frame_extension_ = duration; }
-  // Completes the segment in progress.
+  // Completes the last segment, which takes all remaining audio.
   void FlushSegment();
 
   // Puts `segments` first in the ledger. No segment may have been removed yet.
@@ -40,8 +42,10 @@ class SegmentAssembler {
   bool HasLostFrames() const { return has_lost_frames_ || !queue_.empty(); }
 
  private:
-  // `has_successor` is true if the next segment starts at `end_time`.
-  void CompleteSegment(CaptureTime end_time, bool has_successor);
+  // What follows a segment in its ledger.
+  enum class Successor : uint8_t { kSegment, kGap, kNone };
+
+  void CompleteSegment(CaptureTime end_time, Successor successor);
   void QueueSegment(Segment segment);
   void DropFrames(size_t frame_count);
 
@@ -49,7 +53,6 @@ class SegmentAssembler {
   AudioBuffer audio_;
   size_t frame_bytes_ = 0;
   FramePointer previous_frame_;
-  TimeDelta last_frame_extension_{};
   std::optional<CaptureTime> keyframe_request_time_;
   bool has_dropped_frames_ = false;  // Since the last segment.
   bool has_lost_frames_ = false;

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "media/model/recording_sink.h"
-#include "media/model/rendition.h"
 
 namespace ronde {
 namespace {
@@ -17,12 +16,6 @@ constexpr TimeDelta kMaxRequestDelay = 500ms;
 
 // A composite's capture time starts at the cluster clock's wall time.
 CaptureTime ToCaptureTime(WallTime time) { return CaptureTime(time.time_since_epoch()); }
-
-// Assumes the full frame rate.
-CaptureTime GetUnextendedEndTime(const TimelineSegment& segment) {
-  return std::min(segment.end_time, segment.start_time + TimeDelta(1s) * segment.frame_count /
-                                                             kMainComposite.GetFormat().frame_rate);
-}
 
 class TimelineBuilder {
  public:
@@ -48,19 +41,15 @@ class TimelineBuilder {
         Writer& writer = FindWriter(info);
         std::optional<TimeDelta>& segment_offset = writer.offset;
         if (!segment_offset) {
-          if (IsHiddenBreak(info.start_time)) {
-            BeginGap(GapReason::kNoVideo, open_time);
-          } else {
-            AddExtension(info.start_time);
-          }
+          if (IsHiddenBreak(info.start_time)) BeginGap(GapReason::kNoVideo, open_time);
           segment_offset = ComputeOffset(info.start_time);
         }
         if (info.follows_dropped_frames) BeginGap(GapReason::kNotSaved, open_time);
         EndGap(info.start_time + *segment_offset);
         end_time_ = info.end_time + *segment_offset;
-        timeline_.segments.push_back({number * kMaxLedgerSegments + index, writer.epoch,
-                                      info.start_time + *segment_offset, *end_time_, *segment_offset,
-                                      info.frame_count, info.video_checksum, fragment.nodes});
+        timeline_.segments.push_back(
+            {number * kMaxLedgerSegments + index, writer.epoch, info.start_time + *segment_offset, *end_time_,
+             *segment_offset, info.frame_count, info.video_checksum, fragment.nodes, info.has_earlier_audio});
         if (info.is_from_predecessor) BeginGap(GapReason::kWriterFailed, open_time);
       }
     }
@@ -85,7 +74,7 @@ class TimelineBuilder {
         break;
       case LedgerState::kFinished:
         if (!ledger.end_time) break;
-        const CaptureTime end_time = *ledger.end_time + offset.value_or(total_extension_);
+        const CaptureTime end_time = *ledger.end_time + offset.value_or(0us);
         if (is_tail_missing || !offset || end_time > *end_time_) {
           BeginGap(GapReason::kNotSaved, open_time);
           EndPendingGap(end_time);
@@ -105,11 +94,9 @@ class TimelineBuilder {
     if (gap_reason_) EndGap(std::max(end_time, *end_time_ + kMinGapDuration));
   }
 
-  TimeDelta GetTotalExtension() const { return total_extension_; }
-
   // Marks the time from the last entry to the stop, or the whole recording if it has no entry.
   void MarkMissingEnd(CaptureTime start_time, CaptureTime stop_time) {
-    if (!end_time_ || stop_time + total_extension_ - *end_time_ > kMaxRecordedFrameInterval) {
+    if (!end_time_ || stop_time - *end_time_ > kMaxRecordedFrameInterval) {
       BeginGap(GapReason::kNoVideo, start_time);
     }
   }
@@ -130,30 +117,15 @@ class TimelineBuilder {
   // Returns what must be added to a ledger's times to put its first segment after all earlier entries.
   TimeDelta ComputeOffset(CaptureTime start_time) const {
     // After a handover, no gap precedes it.
-    if (!end_time_) return 0us;
-    return std::max(total_extension_, *end_time_ + (gap_reason_ ? kMinGapDuration : 0us) - start_time);
-  }
-
-  // A last frame that was extended beyond its successor's start delays all later entries, so that no hole
-  // is shortened by it.
-  void AddExtension(CaptureTime start_time) {
-    if (timeline_.segments.empty()) return;
-    const TimelineSegment& last = timeline_.segments.back();
-    const TimeDelta overlap = last.end_time - last.time_offset - start_time;
-    if (overlap <= kMaxRecordedFrameInterval) return;
-    // A successor that starts later than the last frame is no handover, and gets its whole gap.
-    const TimeDelta extension = last.end_time - GetUnextendedEndTime(last);
-    total_extension_ += extension - overlap > kMaxRecordedFrameInterval ? extension : overlap;
+    return end_time_ ? std::max(0us, *end_time_ + (gap_reason_ ? kMinGapDuration : 0us) - start_time) : 0us;
   }
 
   // True if a ledger starts before the last segment ends, and does not continue that segment's frames. After
   // a backward step of the clock, the time between the two is unknown.
   bool IsHiddenBreak(CaptureTime start_time) const {
-    if (timeline_.segments.empty() || start_time + total_extension_ >= *end_time_) return false;
+    if (timeline_.segments.empty() || start_time >= *end_time_) return false;
     const TimelineSegment& last = timeline_.segments.back();
-    const CaptureTime time = start_time + last.time_offset;
-    return time < GetUnextendedEndTime(last) - kMaxRecordedFrameInterval ||
-           time > last.end_time + kMaxRecordedFrameInterval;
+    return std::chrono::abs(start_time + last.time_offset - last.end_time) > kMaxRecordedFrameInterval;
   }
 
   // The first writer saved nothing, but its frames were recovered from the first one on.
@@ -187,7 +159,6 @@ class TimelineBuilder {
   std::optional<CaptureTime> end_time_;  // Of the last entry.
   std::optional<GapReason> gap_reason_;  // Of the gap that starts at `end_time_`.
   bool is_gap_pending_ = false;
-  TimeDelta total_extension_{};
   std::vector<Writer> writers_;  // One per ledger.
 };
 
@@ -291,7 +262,7 @@ RecordingTimeline CreateTimeline(RecordingSummary summary, const RecordingRecord
         record.save_fault == SaveFault::kNoEncoder ? GapReason::kNoEncoder : GapReason::kNotSaved,
         ToCaptureTime(record.video_start_time.value_or(record.start_time)));
   }
-  builder.EndPendingGap(ToCaptureTime(record.stop_time.value_or(now)) + builder.GetTotalExtension());
+  builder.EndPendingGap(ToCaptureTime(record.stop_time.value_or(now)));
   MarkMissingStart(record, timeline);
   UpdateHealth(timeline);
   return timeline;

@@ -47,8 +47,7 @@ TEST(TimelineTest, DoesNotMarkWaitForMeetingWithoutCameras) {
 }
 
 // Each writer finished after one segment of 2 s.
-RecordingTimeline CreateStoppedTimeline(const std::vector<TimeDelta>& start_times, TimeDelta stop_time,
-                                        TimeDelta first_extension = {}) {
+RecordingTimeline CreateStoppedTimeline(const std::vector<TimeDelta>& start_times, TimeDelta stop_time) {
   RecordingRecord record{.start_time = WallTime(start_times.front()), .stop_time = WallTime(stop_time)};
   std::vector<LedgerListing> listings;
   for (const TimeDelta time : start_times) {
@@ -57,7 +56,6 @@ RecordingTimeline CreateStoppedTimeline(const std::vector<TimeDelta>& start_time
     listings.emplace_back().segments[0] = {
         .start_time = CaptureTime(time), .end_time = CaptureTime(time + 2s), .frame_count = 60};
   }
-  listings.front().segments[0].end_time += first_extension;
   return CreateTimeline({}, record, listings, WallTime(stop_time));
 }
 
@@ -77,19 +75,6 @@ TEST(TimelineTest, MarksReloadAfterBackwardClockStep) {
 TEST(TimelineTest, TellsHandoverFromReloadAfterBackwardClockStep) {
   EXPECT_EQ(CreateStoppedTimeline({100s, 50s, 52s}, 100s).gaps.size(), 1);
   EXPECT_EQ(CreateStoppedTimeline({100s, 50s, 55s}, 100s).gaps.size(), 2);
-}
-
-TEST(TimelineTest, ExtendedFrameShortensNoLaterHole) {
-  const RecordingTimeline timeline = CreateStoppedTimeline({10s, 12s, 17s}, 20s, 4500ms);
-  ASSERT_EQ(timeline.gaps.size(), 2);
-  EXPECT_EQ(timeline.gaps[0].end_time - timeline.gaps[0].start_time, 3s);
-  EXPECT_EQ(timeline.gaps[1].end_time - timeline.gaps[1].start_time, 1s);
-}
-
-TEST(TimelineTest, MarksAbsenceThatAnExtendedFrameCovers) {
-  const RecordingTimeline timeline = CreateStoppedTimeline({10s, 15s}, 17s, 4s);
-  ASSERT_EQ(timeline.gaps.size(), 1);
-  EXPECT_EQ(timeline.gaps[0].end_time - timeline.gaps[0].start_time, 3s);
 }
 
 }  // namespace

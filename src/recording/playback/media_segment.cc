@@ -8,13 +8,12 @@
 #include "media/model/rendition.h"
 #include "media/video_codec/image_encoder.h"
 #include "media/video_codec/label.h"
+#include "recording/playback/late_audio.h"
 #include "recording/playback/mp4_writer.h"
 
 namespace ronde {
 namespace {
 
-// A 20 ms CELT frame with the silence flag (RFC 6716, section 4.3).
-constexpr std::array<uint8_t, 3> kOpusSilence = {0xf8, 0xff, 0xfe};
 constexpr VideoTicks kGapFrameInterval = 1s;
 constexpr int kGapLabelHeight = 64;
 
@@ -47,10 +46,13 @@ TimeDelta GetAudioTime(TimeDelta time) {
   return std::chrono::ceil<AudioPacketCount>(std::max(0us, time - kSegmentAudioLag));
 }
 
-TimeDelta GetAudioEndTime(const SegmentTrack& track, CaptureTime origin, TimeDelta end_time) {
-  if (track.codec != Codec::kOpus || track.samples.empty()) return GetAudioTime(end_time);
-  return std::clamp(track.samples.back().time - origin + kAudioPacketDuration, GetAudioTime(end_time),
-                    GetAudioTime(end_time + kSegmentAudioLag));
+TimeDelta GetAudioEndTime(std::span<const SegmentTrack> tracks, CaptureTime origin, TimeDelta end_time) {
+  TimeDelta audio_end_time = GetAudioTime(end_time);
+  for (const SegmentTrack& track : tracks) {
+    if (track.codec == Codec::kOpus && !track.samples.empty())
+      audio_end_time = std::max(audio_end_time, track.samples.back().time - origin + kAudioPacketDuration);
+  }
+  return std::min(audio_end_time, GetAudioTime(end_time + kSegmentAudioLag));
 }
 
 // The fragment has no video samples yet.
@@ -91,19 +93,21 @@ void AddAudio(const SegmentTrack& track, CaptureTime origin, Mp4Fragment& fragme
   }
 }
 
-}  // namespace
-
-Bytes CreateInitializationSegment() { return WriteMp4InitializationSegment(GetGapKeyframe(0)); }
-
 TimeDelta FindAudioStartTime(const AudioPredecessor& predecessor, const Segment& segment) {
   const Result<std::vector<SegmentTrack>> tracks = DecodeTracks(segment.data);
   if (!tracks) return GetAudioTime(predecessor.previous_end_time);
-  return GetAudioEndTime(tracks->back(), segment.info.start_time - predecessor.start_time,
+  return GetAudioEndTime(*tracks, segment.info.start_time - predecessor.start_time,
                          predecessor.previous_end_time);
 }
 
-Result<Bytes> CreateMediaSegment(const Segment& segment, TimeDelta start_time, TickRange video_ticks,
-                                 std::optional<TimeDelta> audio_start_time) {
+// `start_time` is that of `segment` on the playback timeline.
+void AddLateTracks(const Segment& segment, TimeDelta start_time, LateAudioMixer& mixer) {
+  if (const Result<std::vector<SegmentTrack>> tracks = DecodeTracks(segment.data))
+    mixer.AddTracks(*tracks, segment.info.start_time - start_time);
+}
+
+Result<Bytes> ConvertSegment(const Segment& segment, TimeDelta start_time, TickRange video_ticks,
+                             std::optional<TimeDelta> audio_start_time, LateAudioMixer late_audio) {
   const Result<std::vector<SegmentTrack>> tracks = DecodeTracks(segment.data);
   if (!tracks) return tracks.GetError();
   const int64_t tick_count = (video_ticks.end - video_ticks.begin).count();
@@ -113,21 +117,53 @@ Result<Bytes> CreateMediaSegment(const Segment& segment, TimeDelta start_time, T
         fmt::format("tick_count={} is less than the segment's frame_count={}", tick_count, frame_count)};
   }
   const CaptureTime origin = segment.info.start_time - start_time;
-  Mp4Fragment fragment = CreateSilentFragment(
-      start_time, audio_start_time, GetAudioEndTime(tracks->back(), origin, segment.info.end_time - origin),
-      video_ticks);
+  Mp4Fragment fragment =
+      CreateSilentFragment(start_time, audio_start_time,
+                           GetAudioEndTime(*tracks, origin, segment.info.end_time - origin), video_ticks);
   AddVideo(tracks->front(), origin, video_ticks, fragment);
   if (tracks->back().codec == Codec::kOpus) AddAudio(tracks->back(), origin, fragment);
+  late_audio.AddTracks(*tracks, origin);
+  late_audio.MixIntoFragment(fragment);
   return WriteMp4MediaSegment(fragment);
 }
 
 Bytes CreateGapSegment(TimeDelta start_time, TimeDelta duration, TickRange video_ticks,
-                       std::optional<TimeDelta> audio_start_time) {
+                       std::optional<TimeDelta> audio_start_time, LateAudioMixer late_audio) {
   Mp4Fragment fragment =
       CreateSilentFragment(start_time, audio_start_time, GetAudioTime(start_time + duration), video_ticks);
   for (VideoTicks tick = video_ticks.begin; tick < video_ticks.end; tick += kGapFrameInterval)
     fragment.video_samples.push_back({tick, GetGapKeyframe(fragment.video_samples.size()), true});
+  late_audio.MixIntoFragment(fragment, start_time);
   return WriteMp4MediaSegment(fragment);
+}
+
+}  // namespace
+
+Bytes CreateInitializationSegment() { return WriteMp4InitializationSegment(GetGapKeyframe(0)); }
+
+std::vector<uint64_t> ListSourceSegments(const PlaylistEntry& entry) {
+  std::vector<uint64_t> indexes;
+  if (entry.audio_predecessor) indexes.push_back(entry.audio_predecessor->segment_index);
+  if (entry.segment_index) indexes.push_back(*entry.segment_index);
+  for (const LateAudioSource& source : entry.late_audio_sources) indexes.push_back(source.segment_index);
+  return indexes;
+}
+
+Result<Bytes> CreateMediaSegment(const PlaylistEntry& entry, const std::map<uint64_t, Segment>& segments) {
+  std::optional<TimeDelta> audio_start_time;
+  LateAudioMixer late_audio;
+  if (const auto& predecessor = entry.audio_predecessor) {
+    audio_start_time = FindAudioStartTime(*predecessor, segments.at(predecessor->segment_index));
+    AddLateTracks(segments.at(predecessor->segment_index), predecessor->start_time, late_audio);
+  }
+  for (const LateAudioSource& source : entry.late_audio_sources)
+    AddLateTracks(segments.at(source.segment_index), source.start_time, late_audio);
+  if (!entry.segment_index || segments.at(*entry.segment_index).data.empty()) {
+    return CreateGapSegment(entry.start_time, entry.duration, entry.video_ticks, audio_start_time,
+                            std::move(late_audio));
+  }
+  return ConvertSegment(segments.at(*entry.segment_index), entry.start_time, entry.video_ticks,
+                        audio_start_time, std::move(late_audio));
 }
 
 }  // namespace ronde

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "recording/model/segment.h"
 #include "recording/playback/playlist.h"
 
@@ -9,14 +11,11 @@ namespace ronde {
 // The first call for an initialization segment or a gap encodes a picture, so run them on a worker thread.
 
 Bytes CreateInitializationSegment();
-// Returns where the audio of the entry with `predecessor` starts. `segment` is that predecessor, or empty if
-// it is lost.
-TimeDelta FindAudioStartTime(const AudioPredecessor& predecessor, const Segment& segment);
-// Silence fills the time for which the segment has no audio packet. Fails if it has more frames than ticks.
-Result<Bytes> CreateMediaSegment(const Segment& segment, TimeDelta start_time, TickRange video_ticks,
-                                 std::optional<TimeDelta> audio_start_time = {});
-// Silence, and a picture that names the gap.
-Bytes CreateGapSegment(TimeDelta start_time, TimeDelta duration, TickRange video_ticks,
-                       std::optional<TimeDelta> audio_start_time = {});
+// Returns the indexes of the stored segments from which `entry` is created.
+std::vector<uint64_t> ListSourceSegments(const PlaylistEntry& entry);
+// `segments` has those of `ListSourceSegments`, without data if one is lost. A gap or a lost segment has a
+// picture that names the gap. Silence fills the time without an audio packet. Fails if the segment has more
+// frames than ticks.
+Result<Bytes> CreateMediaSegment(const PlaylistEntry& entry, const std::map<uint64_t, Segment>& segments);
 
 }  // namespace ronde

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <vector>
 
 #include "base/bytes.h"
@@ -7,6 +8,9 @@
 #include "recording/playback/video_ticks.h"
 
 namespace ronde {
+
+// A 20 ms CELT frame with the silence flag (RFC 6716, section 4.3).
+inline constexpr std::array<uint8_t, 3> kOpusSilence = {0xf8, 0xff, 0xfe};
 
 // Fragmented MP4 (ISO/IEC 14496-12) with one H.264 and one Opus track. A file is the initialization segment
 // followed by media segments.

@@ -2,8 +2,10 @@
 #include <gmock/gmock.h>
 #include <rapidcheck/gtest.h>
 
+#include <complex>
 #include <filesystem>
 #include <fstream>
+#include <numbers>
 
 #include "media/model/rendition.h"
 #include "media/stamp/synthetic_video_stream.h"
@@ -64,18 +66,14 @@ void WriteMp4File(const std::vector<Segment>& segments, const std::string& path)
     timeline.segments.push_back({.index = segment.info.index,
                                  .start_time = segment.info.start_time,
                                  .end_time = segment.info.end_time,
-                                 .frame_count = segment.info.frame_count});
+                                 .frame_count = segment.info.frame_count,
+                                 .has_earlier_audio = segment.info.has_earlier_audio});
   std::ofstream file(path);
   file << AsText(CreateInitializationSegment());
-  for (const PlaylistEntry& entry : CreatePlaylist(timeline, PlaylistKind::kSnapshot).entries) {
-    std::optional<TimeDelta> audio_time;
-    if (const auto& predecessor = entry.audio_predecessor)
-      audio_time = FindAudioStartTime(*predecessor, segments.at(predecessor->segment_index));
-    file << AsText(entry.segment_index
-                       ? *CreateMediaSegment(segments.at(*entry.segment_index), entry.start_time,
-                                             entry.video_ticks, audio_time)
-                       : CreateGapSegment(entry.start_time, entry.duration, entry.video_ticks, audio_time));
-  }
+  std::map<uint64_t, Segment> indexed_segments;
+  for (const Segment& segment : segments) indexed_segments[segment.info.index] = segment;
+  for (const PlaylistEntry& entry : CreatePlaylist(timeline, PlaylistKind::kSnapshot).entries)
+    file << AsText(*CreateMediaSegment(entry, indexed_segments));
 }
 
 TEST(PlaybackTest, FfmpegDecodesSpeechSilenceAndGapAtTheirTimes) {
@@ -130,6 +128,47 @@ TEST(PlaybackTest, KeepsAudioUpToEachGapAndTheStop) {
   for (size_t time_ms = 40; (time_ms + 10) * 8 <= samples.size(); time_ms += 10) {
     if (time_ms >= 1000 && time_ms < 2000) continue;
     ASSERT_GT(std::ranges::max(samples.substr(time_ms * 8, 80)), 30) << "time_ms=" << time_ms;
+  }
+}
+
+TEST(PlaybackTest, AddsLateSpeechToTheMixOfItsTime) {
+  SyntheticVideoStream video(Codec::kH264, kMainComposite.GetFormat(), 1);
+  const std::array encoders = {CreateAudioEncoder(Codec::kOpus, 48'000),
+                               CreateAudioEncoder(Codec::kOpus, 48'000)};
+  const auto encode_tone = [](AudioEncoder& encoder, int frequency_hz) {
+    return std::make_shared<Frame>(
+        Frame{.payload = encoder.EncodePacket(GenerateTone(frequency_hz, 15, 48'000))});
+  };
+  SegmentAssembler assembler;
+  for (TimeDelta time = 0s; time < 5s; time += kAudioPacketDuration)
+    assembler.AddAudio(kStartTime + time, encode_tone(*encoders[0], 400));
+  for (int frame_index = 0; frame_index < 150; ++frame_index) {
+    auto frame =
+        std::make_shared<Frame>(video.GenerateFrame({.source = kCompositeSource}, frame_index % 60 == 0));
+    frame->position.capture_time = kStartTime + frame_index * kFrameInterval;
+    std::ignore = assembler.AddFrame(frame);
+  }
+  for (TimeDelta time = 1s; time < 3s; time += kAudioPacketDuration)
+    ASSERT_TRUE(assembler.AddLateAudio(kStartTime + time, encode_tone(*encoders[1], 1500)));
+  std::vector<Segment> segments;
+  for (assembler.FlushSegment(); assembler.GetOldestSegment(); assembler.RemoveOldestSegment())
+    segments.push_back(*assembler.GetOldestSegment());
+  const TemporaryDirectory directory;
+  const std::string path = directory.GetPath() / "call.mp4";
+  WriteMp4File(segments, path);
+
+  const std::string samples = RunCommand(fmt::format("ffmpeg -v error -i {} -vn -ar 8000 -f s8 -", path));
+  const auto has_tone = [&](int time_ms, int frequency_hz) {
+    std::complex<double> sum;
+    for (int index = 0; index < 400; ++index) {
+      sum += std::polar(1.0, 2 * std::numbers::pi * frequency_hz * index / 8000) *
+             static_cast<double>(static_cast<int8_t>(samples.at(time_ms * 8 + index)));
+    }
+    return std::abs(sum) / 400 > 5;
+  };
+  for (int time_ms = 30; time_ms < 4900; time_ms += 100) {
+    EXPECT_TRUE(has_tone(time_ms, 400)) << "time_ms=" << time_ms;
+    EXPECT_EQ(has_tone(time_ms, 1500), time_ms > 1000 && time_ms < 3000) << "time_ms=" << time_ms;
   }
 }
 
@@ -218,7 +257,9 @@ RC_GTEST_PROP(PlaylistTest, KeepsOrderAndLengthAndAudioAlignment, ()) {
 
 TEST(RestorableSegmentTest, RestoresEveryByteFromUnderThreePercentMoreData) {
   for (const Segment& segment : RecordCall()) {
-    Bytes file = *CreateMediaSegment(segment, {}, {VideoTicks(0), VideoTicks(segment.info.frame_count)});
+    Bytes file = *CreateMediaSegment(
+        {.segment_index = 0, .video_ticks = {VideoTicks(0), VideoTicks(segment.info.frame_count)}},
+        {{0, segment}});
     const size_t plain_size = file.size();
     ASSERT_TRUE(AppendRestorationBox(segment, file));
     EXPECT_LT(file.size(), plain_size * 103 / 100);

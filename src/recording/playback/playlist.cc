@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "media/model/audio_packet.h"
+#include "media/model/recording_sink.h"
 #include "recording/model/segment.h"
 
 namespace ronde {
@@ -66,6 +67,21 @@ TimeDelta AppendGap(Playlist& playlist, TimeDelta end_time, TimeDelta& remaining
        time = GetEndTime(playlist))
     AppendEntry(playlist, {std::nullopt, time, std::min(end_time - time, kMaxGapEntryDuration)}, 0);
   return omitted_duration;
+}
+
+// Returns the last entries, to which a segment that starts at `start_time` can add late audio.
+std::span<PlaylistEntry> ListLateAudioTargets(Playlist& playlist, TimeDelta start_time) {
+  const auto is_too_early = [&](const PlaylistEntry& entry) {
+    return entry.start_time + entry.duration + kMaxAudioLateness <= start_time;
+  };
+  return {std::ranges::partition_point(playlist.entries, is_too_early), playlist.entries.end()};
+}
+
+// A gap stays silent, but its audio track starts up to kSegmentAudioLag before it.
+void AddLateAudioSource(Playlist& playlist, const LateAudioSource& source) {
+  for (PlaylistEntry& entry : ListLateAudioTargets(playlist, source.start_time)) {
+    if (entry.segment_index || entry.audio_predecessor) entry.late_audio_sources.push_back(source);
+  }
 }
 
 // A last file that may still grow is withheld.
@@ -136,6 +152,7 @@ Playlist CreatePlaylist(const RecordingTimeline& timeline, PlaylistKind kind) {
       start_time -= duration;
       omitted_duration += duration;
     }
+    if (segment.has_earlier_audio) AddLateAudioSource(playlist, {segment.index, start_time});
     AppendEntry(playlist, {segment.index, start_time, segment.end_time - segment.start_time},
                 segment.frame_count,
                 !follows_gap && previous != nullptr && previous->index + 1 == segment.index);

@@ -21,6 +21,12 @@ struct AudioPredecessor {
   TimeDelta previous_end_time{};
 };
 
+// A later segment whose late audio can belong to an entry.
+struct LateAudioSource {
+  uint64_t segment_index = 0;
+  TimeDelta start_time{};
+};
+
 // One media segment on the playback timeline, which starts at zero.
 struct PlaylistEntry {
   // Absent for a gap.
@@ -30,6 +36,8 @@ struct PlaylistEntry {
   // Starts where that of the previous entry ends, and has a tick for each frame.
   TickRange video_ticks;
   std::optional<AudioPredecessor> audio_predecessor;
+  // Not in the URI, which a live playlist must not change when they are saved.
+  std::vector<LateAudioSource> late_audio_sources;
   // It is in the same file as the previous entry.
   bool is_joined = false;
 };

@@ -40,6 +40,26 @@ Error CreateUnlistedError(const RecordingId& recording_id, const RecordingRecord
           fmt::format("recording_id={} has no saved segment with index={}", recording_id, segment_index)};
 }
 
+// Keeps `max_count` segments from `first_index` on. Returns false if unsealed ones may belong to those.
+bool TrimFragments(uint64_t first_index, uint32_t max_count, RecordingRecord& record) {
+  bool is_complete = true;
+  for (uint64_t number = 0; number < record.ledgers.size(); ++number) {
+    const uint64_t min_index = first_index - std::min(first_index, number * kMaxLedgerSegments);
+    std::vector<Fragment>& fragments = record.ledgers[number].fragments;
+    for (Fragment& fragment : fragments) {
+      fragment.begin_index =
+          static_cast<uint32_t>(std::clamp<uint64_t>(min_index, fragment.begin_index, fragment.end_index));
+      fragment.end_index = std::min(fragment.end_index, fragment.begin_index + max_count);
+      max_count -= fragment.end_index - fragment.begin_index;
+    }
+    std::erase_if(fragments,
+                  [](const Fragment& fragment) { return fragment.begin_index == fragment.end_index; });
+    if (max_count > 0 && min_index < kMaxLedgerSegments && !record.ledgers[number].IsFinal())
+      is_complete = false;
+  }
+  return is_complete;
+}
+
 bool HasGap(const RecordingTimeline& timeline, GapReason reason) {
   return std::ranges::count(timeline.gaps, reason, &TimelineGap::reason) > 0;
 }
@@ -126,6 +146,23 @@ Task<Result<RecordingTimeline>> RecordingReader::ListTimeline(RecordingId record
   }
   co_return CreateTimeline(CreateSummary(recording_id, record, context_.membership.GetLiveNodes()), record,
                            listings, context_.scheduler.GetWallTime());
+}
+
+Task<Result<std::vector<TimelineSegment>>> RecordingReader::ListSegments(RecordingId recording_id,
+                                                                         uint64_t first_index,
+                                                                         uint32_t max_count) {
+  const Result<StoredRecording> stored = co_await context_.catalog.ReadRecording(recording_id);
+  if (!stored) co_return stored.GetError();
+  // Sealed segments do not depend on the writer or on recovery.
+  Result<RecordingRecord> record = stored->record;
+  if (!TrimFragments(first_index, max_count, *record)) {
+    record = co_await ExtendToSavedSegments(context_, *stored);
+    if (!record) co_return record.GetError();
+    TrimFragments(first_index, max_count, *record);
+  }
+  Result<RecordingTimeline> timeline = co_await ListTimeline(recording_id, *record);
+  if (!timeline) co_return timeline.GetError();
+  co_return std::move(timeline->segments);
 }
 
 Task<Result<Segment>> RecordingReader::ReadSavedSegment(RecordingId recording_id, uint64_t segment_index) {

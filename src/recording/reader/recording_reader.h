@@ -15,6 +15,8 @@ class RecordingReader {
   Task<Result<RecordingTimeline>> ReadTimeline(RecordingId recording_id, UnreachableSegments unreachable);
   // The same without asking each replica for its copies, so the health can be too good.
   Task<Result<RecordingTimeline>> ReadEntries(RecordingId recording_id, UnreachableSegments unreachable);
+  Task<Result<std::vector<TimelineSegment>>> ListSegments(RecordingId recording_id, uint64_t first_index,
+                                                          uint32_t max_count);
   Task<Result<Segment>> ReadSavedSegment(RecordingId recording_id, uint64_t segment_index);
   Task<Result<VerificationReport>> VerifyCopies(RecordingId recording_id);
 

@@ -242,6 +242,13 @@ void RecordingService::GetTimelineEntries(const RecordingId& recording_id, Unrea
                           [&] { return components_->reader.ReadEntries(recording_id, unreachable); });
 }
 
+void RecordingService::ListSegments(const RecordingId& recording_id, uint64_t first_index, uint32_t max_count,
+                                    Callback<std::vector<TimelineSegment>> callback) {
+  components_->RunRequest(recording_id, std::move(callback), [&] {
+    return components_->reader.ListSegments(recording_id, first_index, max_count);
+  });
+}
+
 void RecordingService::ReadSegment(const RecordingId& recording_id, uint64_t segment_index,
                                    Callback<Bytes> callback) {
   ReadStoredSegment(recording_id, segment_index,

@@ -130,6 +130,10 @@ class RecordingService {
   // Either of the two for a playlist. It does not wait for each replica, so the health can be too good.
   void GetTimelineEntries(const RecordingId& recording_id, UnreachableSegments unreachable,
                           Callback<RecordingTimeline> callback);
+  // Lists those of the `max_count` saved segments from `first_index` on that are readable. Their
+  // `time_offset` ignores the earlier segments.
+  void ListSegments(const RecordingId& recording_id, uint64_t first_index, uint32_t max_count,
+                    Callback<std::vector<TimelineSegment>> callback);
   // Returns a saved segment as an H.264 Annex B stream that starts with a keyframe.
   void ReadSegment(const RecordingId& recording_id, uint64_t segment_index, Callback<Bytes> callback);
   // Returns a saved segment with all its tracks.

@@ -124,12 +124,16 @@ TEST(RecordingStopTest, SavesTheAudioThatItsEncoderFlushes) {
   RecordingCluster cluster(4);
   const RecordingId id = cluster.StartRecording(0, "call");
   RecordingSink& sink = cluster.StartEncoder(1, id).GetSink();
-  sink.SetFinishCallback([&] { sink.ExtendLastFrame(3s); });
+  sink.SetFinishCallback([&] {
+    const CaptureTime now(cluster.GetNode(1).host.GetWallTime().time_since_epoch());
+    sink.WriteLateAudio(now - 3s, std::make_shared<Frame>(Frame{.payload = {1}}));
+  });
   cluster.GetWorld().RunFor(5s);
   cluster.StopRecording(0, id);
   const RecordingTimeline timeline = cluster.GetTimeline(0, id);
   EXPECT_THAT(timeline.gaps, testing::IsEmpty());
-  EXPECT_NEAR(ToSeconds(timeline.segments.back().end_time - timeline.segments.front().start_time), 8, 0.2);
+  EXPECT_NEAR(ToSeconds(timeline.segments.back().end_time - timeline.segments.front().start_time), 5, 0.2);
+  EXPECT_TRUE(timeline.segments.back().has_earlier_audio);
 }
 
 }  // namespace

@@ -175,6 +175,30 @@ TEST_F(WriterBufferTest, KeepsTheAudioOfLongBacklog) {
   EXPECT_EQ(packet_count, kPacketCount);
 }
 
+TEST_F(WriterBufferTest, KeepsLateAudioThatArrivedJustBeforeTheCrash) {
+  cluster.StopEncoders(writer);
+  RecordingSink& sink = cluster.StartEncoder(writer, id).GetSink();
+  world.RunFor(5400ms);
+  constexpr int kPacketCount = 200;
+  for (int index = kPacketCount; index > 0; --index)
+    sink.WriteLateAudio(GetCaptureTime() - index * kAudioPacketDuration,
+                        std::make_shared<Frame>(Frame{.payload = {1}}));
+  world.RunFor(50ms);
+  cluster.KillNode(writer);
+  world.RunFor(kFailoverTime);
+  cluster.StartEncoder(spare, id);
+  world.RunFor(5s);
+  size_t packet_count = 0;
+  for (const TimelineSegment& entry : StopAndCheckRecording().segments) {
+    if (!entry.has_earlier_audio) continue;
+    const Result<Segment> segment =
+        cluster.CallService<Segment>(reader, &RecordingService::ReadStoredSegment, id, entry.index);
+    ASSERT_TRUE(segment);
+    packet_count += DecodeTracks(segment->data)->at(1).samples.size();
+  }
+  EXPECT_EQ(packet_count, kPacketCount);
+}
+
 TEST_F(WriterBufferTest, SavesBacklogOfWriterThatIsKilledDuringStorageFault) {
   SetStorageFault(true);
   world.RunFor(30s);

@@ -35,21 +35,19 @@ struct VideoFile {
     size += data.size();
   }
 
-  Segment previous_segment;
+  // Those of the entry that is appended next, by index.
+  std::map<uint64_t, Segment> source_segments;
 
-  Status AppendEntry(const PlaylistEntry& entry, const Segment& segment) {
+  Status AppendEntry(const PlaylistEntry& entry) {
     part.reserve(kPartSize + (1 << 20));
     if (size == 0) AppendData(CreateInitializationSegment());
-    std::optional<TimeDelta> audio_start_time;
-    if (entry.audio_predecessor)
-      audio_start_time = FindAudioStartTime(*entry.audio_predecessor, previous_segment);
+    Result<Bytes> data = CreateMediaSegment(entry, source_segments);
+    if (!data) return data.GetError();
     if (!entry.segment_index) {
-      AppendData(CreateGapSegment(entry.start_time, entry.duration, entry.video_ticks, audio_start_time));
+      AppendData(*data);
       return kOk;
     }
-    Result<Bytes> data = CreateMediaSegment(segment, entry.start_time, entry.video_ticks, audio_start_time);
-    previous_segment = segment;
-    if (!data) return data.GetError();
+    const Segment& segment = source_segments.at(*entry.segment_index);
     if (Status status = AppendRestorationBox(segment, *data); !status) return status;
     // The replicas may be dropped on the strength of this.
     if (const Result<Segment> restored = RestoreSegment(segment.info, *data); !restored)
@@ -126,20 +124,24 @@ class UploadAttempt {
   }
 
   Task<Status> AppendEntry(const PlaylistEntry& entry) {
-    Result<Segment> segment = Segment();
-    if (entry.segment_index) {
-      segment =
-          co_await context_.reader.FetchSavedSegment(recording_.id, recording_.record, *entry.segment_index);
+    std::map<uint64_t, Segment> previous_segments = std::exchange(file_->source_segments, {});
+    const std::vector<uint64_t> indexes = ListSourceSegments(entry);
+    for (const uint64_t index : indexes) {
+      if (file_->source_segments.insert(previous_segments.extract(index)).inserted) continue;
+      Result<Segment> segment =
+          co_await context_.reader.FetchSavedSegment(recording_.id, recording_.record, index);
       // The segment may have moved since the record was read.
-      if (!segment) segment = co_await context_.reader.ReadSavedSegment(recording_.id, *entry.segment_index);
+      if (!segment) segment = co_await context_.reader.ReadSavedSegment(recording_.id, index);
       if (!segment) co_return segment.GetError();
+      file_->source_segments[index] = *std::move(segment);
     }
-    co_await WaitForRate(context_.write_pacer, segment->data.size());
+    const size_t byte_count =
+        entry.segment_index ? file_->source_segments.at(*entry.segment_index).data.size() : 0;
+    co_await WaitForRate(context_.write_pacer, byte_count);
     Channel<bool> completions;
     const auto status = std::make_shared<Status>(kOk);
     context_.worker_pool.SubmitWork(
-        {.work = [file = file_, entry, segment = *std::move(segment),
-                  status] { *status = file->AppendEntry(entry, segment); },
+        {.work = [file = file_, entry, status] { *status = file->AppendEntry(entry); },
          .on_complete = [callback = completions.CreateCallback()]() mutable { callback(true); }});
     co_await completions.Receive();
     co_return *status;

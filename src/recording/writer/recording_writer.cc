@@ -95,6 +95,13 @@ void RecordingWriter::AddAudio(CaptureTime time, const FramePointer& packet) {
   tail_sender_.AddAudio(time, *packet);
 }
 
+void RecordingWriter::AddLateAudio(CaptureTime time, const FramePointer& packet) {
+  if (flush_deadline_) return;
+  if (!assembler_.AddLateAudio(time, packet))
+    return context_.counters.Increment("recording_late_audio_overflows");
+  tail_sender_.AddLateAudio(time, *packet);
+}
+
 void RecordingWriter::MarkReducedRate() {
   if (!flush_deadline_ && !std::exchange(has_reduced_rate_, true))
     background_tasks_.AddTask(StoreReducedRate());
@@ -117,10 +124,6 @@ Task<Status> RecordingWriter::StoreReducedRate() {
     co_await SleepFor(context_.scheduler, backoff.TakeDelay(context_.scheduler));
   }
   co_return kOk;
-}
-
-void RecordingWriter::ExtendLastFrame(TimeDelta duration) {
-  if (!flush_deadline_) assembler_.ExtendLastFrame(duration);
 }
 
 void RecordingWriter::FinishLedger() {

@@ -31,8 +31,8 @@ class RecordingWriter {
   // Returns true if the caller should request a keyframe.
   [[nodiscard]] bool AddFrame(const FramePointer& frame);
   void AddAudio(CaptureTime time, const FramePointer& packet);
+  void AddLateAudio(CaptureTime time, const FramePointer& packet);
   void MarkReducedRate();
-  void ExtendLastFrame(TimeDelta duration);
   // `callback` runs at the start of the first `FinishLedger`, and may still add audio.
   void SetFinishCallback(std::function<void()> callback) { on_finish_ = std::move(callback); }
   // Takes no more frames, saves the buffered ones for at most kFlushTimeout and closes the ledger.

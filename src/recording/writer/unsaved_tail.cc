@@ -54,6 +54,8 @@ size_t CountBytes(const TailFrames& frames) {
   size_t byte_count = 0;
   for (const Frame& frame : frames.video) byte_count += sizeof(Frame) + frame.payload.size();
   for (const auto& [time, packet] : frames.audio) byte_count += sizeof(Frame) + packet.payload.size();
+  for (const LateAudioPacket& entry : frames.late_audio)
+    byte_count += sizeof(Frame) + entry.packet.payload.size();
   return byte_count;
 }
 
@@ -68,6 +70,10 @@ TailFrames ReadPage(const TailFrames& frames, const ReadTailRequest& request) {
   std::ranges::copy_if(frames.audio, std::back_inserter(page.audio), [&](const auto& entry) {
     return entry.first >= request.start_time && entry.first < end_time;
   });
+  std::ranges::copy_if(frames.late_audio, std::back_inserter(page.late_audio),
+                       [&](const LateAudioPacket& entry) {
+                         return entry.video_time >= request.start_time && entry.video_time < end_time;
+                       });
   return page;
 }
 
@@ -83,6 +89,7 @@ void MergeByTime(std::vector<Element> source, std::vector<Element>& destination,
 void MergeFrames(TailFrames source, TailFrames& destination) {
   MergeByTime(std::move(source.video), destination.video, GetCaptureTime);
   MergeByTime(std::move(source.audio), destination.audio, &std::pair<CaptureTime, Frame>::first);
+  MergeByTime(std::move(source.late_audio), destination.late_audio, &LateAudioPacket::GetSortKey);
 }
 
 // A holder may have left the write set, and a closed ledger has none.
@@ -182,12 +189,20 @@ std::vector<Segment> AssembleTail(TailFrames frames, CaptureTime end_time) {
   SegmentAssembler assembler;
   // The assembler holds a limited duration of audio, so the tracks are interleaved.
   auto packet = frames.audio.begin();
+  auto late_packet = frames.late_audio.begin();
+  const auto add_late_audio = [&](CaptureTime video_end_time) {
+    for (; late_packet != frames.late_audio.end() && late_packet->video_time < video_end_time; ++late_packet)
+      std::ignore =
+          assembler.AddLateAudio(late_packet->time, std::make_shared<Frame>(std::move(late_packet->packet)));
+  };
   for (Frame& frame : frames.video) {
     if (GetCaptureTime(frame) >= end_time) break;
+    add_late_audio(GetCaptureTime(frame));
     for (; packet != frames.audio.end() && packet->first < GetCaptureTime(frame) + kSegmentAudioLag; ++packet)
       assembler.AddAudio(packet->first, std::make_shared<Frame>(std::move(packet->second)));
     std::ignore = assembler.AddFrame(std::make_shared<Frame>(std::move(frame)));
   }
+  add_late_audio(end_time);
   for (assembler.FlushSegment(); assembler.GetOldestSegment(); assembler.RemoveOldestSegment())
     segments.emplace_back(*assembler.GetOldestSegment()).info.is_from_predecessor = true;
   return segments;
@@ -198,11 +213,24 @@ std::vector<Segment> AssembleTail(TailFrames frames, CaptureTime end_time) {
 void TailFrames::EraseSavedFrames(CaptureTime end_time) {
   std::erase_if(video, [&](const Frame& frame) { return frame.position.capture_time < end_time; });
   std::erase_if(audio, [&](const auto& entry) { return entry.first < end_time - kSegmentAudioLag; });
+  std::erase_if(late_audio, [&](const LateAudioPacket& entry) { return entry.video_time < end_time; });
+}
+
+void TailSender::AddFrame(const Frame& frame) {
+  frames_.video.push_back(frame);
+  last_frame_time_ = GetCaptureTime(frame);
 }
 
 void TailSender::AddAudio(CaptureTime time, const Frame& packet) {
   if (frames_.audio.size() == kMaxUnsentAudioCount) frames_.audio.erase(frames_.audio.begin());
   frames_.audio.emplace_back(time, packet);
+}
+
+void TailSender::AddLateAudio(CaptureTime time, const Frame& packet) {
+  LateAudioPacket entry{std::max(last_frame_time_, time + kSegmentAudioLag), time, packet};
+  const auto successor =
+      std::ranges::upper_bound(frames_.late_audio, entry.GetSortKey(), {}, &LateAudioPacket::GetSortKey);
+  frames_.late_audio.insert(successor, std::move(entry));
 }
 
 void TailSender::MarkSaved(const SegmentInfo& segment) {
@@ -213,9 +241,12 @@ void TailSender::MarkSaved(const SegmentInfo& segment) {
 }
 
 bool TailSender::IsSendDue() const {
-  return !frames_.video.empty() &&
-         frames_.video.back().position.capture_time - frames_.video.front().position.capture_time >=
-             kSendInterval;
+  if (frames_.video.empty()) return false;
+  const auto is_due = [&](CaptureTime time) { return last_frame_time_ - time >= kSendInterval; };
+  // The gap of a crash would not cover the time of late audio. The first message waits for the write set.
+  return is_due(GetCaptureTime(frames_.video.front())) ||
+         (holder_ != NodeIdentity{} &&
+          std::ranges::any_of(frames_.late_audio, is_due, &LateAudioPacket::time));
 }
 
 void TailSender::SendFrames(const LedgerId& ledger_id, std::vector<NodeIdentity> write_set) {

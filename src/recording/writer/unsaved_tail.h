@@ -14,14 +14,25 @@ namespace ronde {
 // duration of a full buffer.
 inline constexpr TimeDelta kFlushTimeout = 100s;
 
-// Both lists are in the order of time.
+struct LateAudioPacket {
+  // It is saved with the segment that has the video of this time.
+  CaptureTime video_time;
+  CaptureTime time;
+  Frame packet;
+
+  auto GetSortKey() const { return std::tuple(video_time, packet.participant_id, packet.position, time); }
+  RONDE_SERIALIZE(video_time, time, packet)
+};
+
+// Each list is in the order of time.
 struct TailFrames {
   std::vector<Frame> video;
   std::vector<std::pair<CaptureTime, Frame>> audio;
+  std::vector<LateAudioPacket> late_audio;
 
   // Erases what a segment that ends at `end_time`, or an earlier one, contains.
   void EraseSavedFrames(CaptureTime end_time);
-  RONDE_SERIALIZE(video, audio)
+  RONDE_SERIALIZE(video, audio, late_audio)
 };
 
 // The writer's side.
@@ -29,8 +40,9 @@ class TailSender {
  public:
   explicit TailSender(RecordingContext& context) : context_(context) {}
 
-  void AddFrame(const Frame& frame) { frames_.video.push_back(frame); }
+  void AddFrame(const Frame& frame);
   void AddAudio(CaptureTime time, const Frame& packet);
+  void AddLateAudio(CaptureTime time, const Frame& packet);
   void MarkSaved(const SegmentInfo& segment);
   bool IsSendDue() const;
   void SendFrames(const LedgerId& ledger_id, std::vector<NodeIdentity> write_set);
@@ -45,6 +57,7 @@ class TailSender {
   // The holder lacks `sent_frames_` from this time on.
   std::optional<CaptureTime> resend_time_;
   CaptureTime saved_end_time_;
+  CaptureTime last_frame_time_;
   // The node that received the last frames.
   NodeIdentity holder_;
 };

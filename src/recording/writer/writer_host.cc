@@ -36,8 +36,8 @@ class WriterSink : public RecordingSink {
     if (const auto writer = writer_.lock()) writer->AddAudio(time, packet);
   }
 
-  void ExtendLastFrame(TimeDelta duration) override {
-    if (const auto writer = writer_.lock()) writer->ExtendLastFrame(duration);
+  void WriteLateAudio(CaptureTime time, const FramePointer& packet) override {
+    if (const auto writer = writer_.lock()) writer->AddLateAudio(time, packet);
   }
 
   void SetFinishCallback(std::function<void()> callback) override {
