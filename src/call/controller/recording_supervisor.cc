@@ -72,9 +72,11 @@ void RecordingSupervisor::HandleReport(const EdgeReport& report, EdgeReportRespo
     response.meeting = DescribeMeeting();
   }
   if (meeting_.GetMeeting()) response.presence_time = meeting_.GetLastPresenceTime();
-  // A room that dials again replaces its earlier session before that reaches the roster.
+  // A room that dials again replaces its earlier session before that reaches the roster. Nor does a
+  // resumed session reach it if its participant was removed meanwhile.
   for (const auto& [participant, reason, time, is_unadmitted] : report.departures) {
-    if (reason == DepartureReason::kReplaced && video_start_time_ && !participant.sources.empty())
+    if ((reason == DepartureReason::kReplaced || participant.IsResumed()) && video_start_time_ &&
+        !participant.sources.empty())
       UpdateVideoStart(participant.join_time, /*is_earlier_session=*/true);
   }
 }
