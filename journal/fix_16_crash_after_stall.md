@@ -33,8 +33,9 @@ encodes the packets in which voices overlap. A node of 0.2.0 plays no late track
 `WriterBufferTest.KeepsLateAudioThatArrivedJustBeforeTheCrash` and `still_picture_during_audio_backlog.toml`.
 The two timeline tests of the extension are deleted with it.
 
-**Open**, each with an expected failure in `RecordingAudioTest`:
+**Open**, each with an expected failure:
 
 - **AUDIO-3.** A delay that lasts, as in a full queue, moves the speech with the picture. When it ends, the excess has no free time in
   the past, and is queued as before. Placing it there at once would make both parts unintelligible, so only a writer's end does that.
 - **AUDIO-4.** A burst that arrives while no writer runs is lost, and the gap covers its arrival, not its own time. Edges keep no audio.
+- **AUDIO-5.** The speech that a live player misses, which this fix has introduced.

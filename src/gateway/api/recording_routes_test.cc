@@ -9,6 +9,7 @@
 #include "pipeline/audio/audio_codec.h"
 #include "recording/playback/playlist.h"
 #include "testing/fake_cluster/fake_cluster.h"
+#include "testing/known_issue.h"
 
 namespace ronde {
 namespace {
@@ -197,6 +198,16 @@ TEST_F(LateAudioTest, PlaysInSegmentsOfThePreviousWriterAndUpToTheStop) {
   WriteLateSpeech(*sink);
   RequestJson("POST", "/" + id + "/stop");
   ExpectSpeechOnceAndInOrder();
+}
+
+TEST_F(LateAudioTest, ChangesNoFileThatLivePlayerHasFetched) {
+  const auto sink = services[1].CreateWriter(id, Epoch{7}, [] {});
+  WriteFrames(*sink, 299);
+  const std::string target = fmt::format("/{}/hls/{}", id, ListPlaylistUris(ReadPlaylist()).back());
+  const std::string file = SendRequest("GET", target).body;
+  WriteLateSpeech(*sink);
+  RequestJson("POST", "/" + id + "/stop");
+  ExpectKnownIssue("AUDIO-5", SendRequest("GET", target).body == file);
 }
 
 TEST_F(LateAudioTest, PlaysUpToAGap) {
