@@ -4,6 +4,8 @@ Found by a model tester, without a fault. A node's only participant of the call 
 
 **Cause.** An edge admits joins itself while its reports have connections, since the controller then makes each change wait for it. The controller forgot an edge whose connections it had all refused.
 
-**Open; no fix was tried.** The controller could keep an edge until it reports no connection, refused or not.
+**Fix.** An edge whose connections were all refused leaves the next admission to the controller.
 
-**Test.** `SipAdmissionTest.RemovalAppliesOnANodeWhoseOnlyParticipantIsAReplacedRoom` is expected to fail.
+**Test.** `SipAdmissionTest.RemovalAppliesOnANodeWhoseOnlyParticipantIsAReplacedRoom`, which failed without the fix. The tester's case holds.
+
+**Cost.** One round trip for the next join on such an edge.

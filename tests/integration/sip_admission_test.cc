@@ -3,7 +3,6 @@
 #include <boost/json/serialize.hpp>
 
 #include "rtc/sip/sip_credentials.h"
-#include "testing/known_issue.h"
 #include "tests/integration/api_test_support.h"
 #include "tests/integration/sip_room_test_support.h"
 
@@ -168,7 +167,7 @@ TEST_F(SipAdmissionTest, RemovalAppliesOnANodeWhoseOnlyParticipantIsAReplacedRoo
     EXPECT_EQ(WaitForEviction(host), "removed");
     if (!host.FindLastMessage("call").is_null()) ++admitted_count;
   }
-  ExpectKnownIssue("CLIENT-13", admitted_count == 0);
+  EXPECT_EQ(admitted_count, 0);
 }
 
 }  // namespace

@@ -142,7 +142,10 @@ void ControllerLink::HandleResponse(Result<EdgeReportResponse> response) {
   }
   presence_time_ = response->presence_time;
   if (response->meeting) callbacks_.on_meeting_named(*response->meeting);
-  is_tracked_ = has_participants_;
+  // The controller may forget an edge whose connections it has all refused.
+  is_tracked_ = std::ranges::any_of(reported_generations_, [&](const auto& connection) {
+    return std::ranges::count(response->superseded_generations, connection) == 0;
+  });
   std::erase_if(reported_generations_, [&](const auto& connection) {
     return std::ranges::count(response->superseded_generations, connection) > 0 ||
            std::ranges::count(response->unlisted_handovers, connection) > 0;
