@@ -14,7 +14,7 @@ that etcd applied after its request had timed out, which nothing announced for u
 | Wait a fixed time after a takeover | Delays every request after a zone loss, and proves nothing. |
 | Edges poll etcd while their controller is silent | 13,000 calls would poll during a zone loss, and the 200 would precede the poll. |
 | Controllers poll their settings | 1,333 reads per second at the peak, for a 30 s bound. |
-| **Ask every node while the controller cannot know its edges** | Chosen. It applies for 5 s after that call's takeover, and uses the listings' tree. |
+| **Ask every node while the controller cannot know its edges** | Chosen. It applies for at least 5 s after that call's takeover (`core_40_unreported_edge.md`), and uses the listings' tree. |
 | **A pending key, written with the change** | Chosen. One node reads the prefix each second, publishes, and deletes: one read per second for the cluster. |
 
 A node that does not confirm is retried for 3 s, which outlasts its revocation. After that the answer is 503, and no longer 200 with

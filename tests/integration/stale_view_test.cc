@@ -2,6 +2,7 @@
 
 #include <boost/json/value_to.hpp>
 
+#include "cluster/membership/rendezvous_hash.h"
 #include "tests/integration/api_test_support.h"
 #include "tests/integration/scripted_room_test_support.h"
 
@@ -141,6 +142,53 @@ class UnreportedEdgeTest : public StaleViewTest {
 TEST_F(UnreportedEdgeTest, NewControllerWaitsForEdgeOfAdoptedState) { ExpectRemovalToWait(true); }
 
 TEST_F(UnreportedEdgeTest, RemovalWaitsForEdgeThatNewControllerDoesNotKnow) { ExpectRemovalToWait(false); }
+
+// The edge holds no copy of the call's settings, before or after a drain of the controller.
+class UnrevokedEdgeTest : public StaleViewTest {
+ protected:
+  UnrevokedEdgeTest() {
+    std::vector<NodeRecord> nodes;
+    nodes.reserve(kNodeCount);
+    for (uint32_t index = 0; index < kNodeCount; ++index) nodes.push_back({{NodeId{index}}});
+    edge_index_ = static_cast<int>(ToInteger(RankNodesByHash(nodes, "call").back()->identity.id));
+    api_node_index_ = SelectOtherNode({controller_index_, edge_index_});
+  }
+
+  void PartitionMonitorsAndEdge() {
+    world_.GetNetwork().SetDatagramFilter(
+        [this](const SocketAddress& source, const SocketAddress&, ByteView) {
+          for (int index = 0; index < kNodeCount; ++index) {
+            if (source == cluster_.GetNodeHost(index).GetAddress(source.port)) return true;
+          }
+          return source == client_host_.GetAddress(source.port);
+        });
+    world_.RunFor(3s);
+    ASSERT_TRUE(cluster_.SetNodePartition(edge_index_, true, true));
+  }
+
+  const int controller_index_ = PrepareController();
+  int edge_index_ = 0;
+};
+
+TEST_F(UnrevokedEdgeTest, RemovalLongAfterTakeoverNamesEdgeThatHasNotReported) {
+  Join("bob", edge_index_);
+  PartitionMonitorsAndEdge();
+  cluster_.DrainNode(controller_index_);
+  world_.RunFor(8s);
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    const json::value response = RequestJson("POST", "/v1/calls/call/participants/bob/remove", "", 503);
+    EXPECT_THAT(response.at_pointer("/error/message").as_string().c_str(),
+                HasSubstr(fmt::format("node_ids=[{}]", edge_index_)));
+  }
+}
+
+TEST_F(UnrevokedEdgeTest, RemovalIgnoresNodeThatIsKnownToHaveNoParticipant) {
+  Join("bob", api_node_index_);
+  RequestJson("POST", "/v1/calls/call/participants/alice/remove");
+  PartitionMonitorsAndEdge();
+  world_.RunFor(2s);
+  RequestJson("POST", "/v1/calls/call/participants/bob/remove");
+}
 
 TEST_F(StaleViewTest, RemovalThatStoreAppliesAfterItsRequestHasFailedTakesEffect) {
   PrepareController();

@@ -10,6 +10,7 @@ constexpr TimeDelta kTakeoverDuration = kResumeGracePeriod;
 // A revoked edge may forward for this long. The node of the request must then rely on its own view, which
 // either contains that edge or makes it wait until the edge has stopped.
 constexpr TimeDelta kRecentDepartureAge = 600ms;
+constexpr TimeDelta kCoverageTimeout = 500ms;
 
 }  // namespace
 
@@ -35,8 +36,10 @@ void EdgeCoverage::RecordChange(NodeId node_id) {
 void EdgeCoverage::HandleDeparture(NodeId node_id) {
   const Timestamp now = context_.scheduler.GetNow();
   RecordChange(node_id);
-  while (!departures_.empty() && now - departures_.front().first >= kTakeoverDuration)
+  while (!departures_.empty() &&
+         departures_.front().first <= std::min(now - kTakeoverDuration, coverage_time_))
     departures_.pop_front();
+  std::erase_if(departures_, [&](const auto& departure) { return departure.second == node_id; });
   departures_.emplace_back(now, node_id);
 }
 
@@ -48,21 +51,42 @@ bool EdgeCoverage::HasControllerDeparted(const CallId& call_id, Timestamp min_ti
   return SelectNodeByHash(candidates, call_id) != &candidates.front();
 }
 
-bool EdgeCoverage::IsCallMoving(const CallId& call_id) const {
-  const Timestamp min_time = context_.scheduler.GetNow() - kFirstReportDelay;
+bool EdgeCoverage::MayHaveMovedSince(const CallId& call_id, Timestamp min_time) const {
   return start_time_ > min_time || HasControllerDeparted(call_id, min_time);
+}
+
+bool EdgeCoverage::IsCallMoving(const CallId& call_id) const {
+  return MayHaveMovedSince(call_id, context_.scheduler.GetNow() - kFirstReportDelay);
 }
 
 bool EdgeCoverage::AreCallsMoving() const {
   return context_.scheduler.GetNow() - change_time_ < kFirstReportDelay;
 }
 
-SettingsOutcome EdgeCoverage::CompleteOutcome(const CallId& call_id, SettingsOutcome outcome) const {
-  const Timestamp min_time = context_.scheduler.GetNow() - kTakeoverDuration;
+void EdgeCoverage::RequestCoverage() {
+  if (pending_response_count_ > 0) return;
+  const std::vector<NodeRecord>& nodes = context_.membership.GetLiveNodes();
+  pending_response_count_ = nodes.size();
+  is_round_confirmed_ = true;
+  // The view can change again within the current microsecond.
+  const auto handle_response = [this,
+                                time = context_.scheduler.GetNow() - 1us](const Result<bool>& response) {
+    is_round_confirmed_ &= response.IsOk() && *response;
+    if (--pending_response_count_ == 0 && is_round_confirmed_) coverage_time_ = time;
+  };
+  for (const NodeRecord& node : nodes) {
+    context_.messenger.Call(node.identity.id, EdgeCoverageRequest{context_.membership.GetViewVersion()},
+                            kCoverageTimeout, guard_.Bind(handle_response));
+  }
+}
+
+SettingsOutcome EdgeCoverage::CompleteOutcome(const CallId& call_id, SettingsOutcome outcome) {
+  // Without a majority of the monitors, an edge that is cut off neither reports nor is revoked.
+  if (MayHaveMovedSince(call_id, coverage_time_)) RequestCoverage();
+  const Timestamp min_time = std::min(context_.scheduler.GetNow() - kTakeoverDuration, coverage_time_);
   const bool has_recent_departure =
       !departures_.empty() && context_.scheduler.GetNow() - departures_.back().first < kRecentDepartureAge;
-  outcome.may_have_unknown_edges =
-      start_time_ > min_time || has_recent_departure || HasControllerDeparted(call_id, min_time);
+  outcome.may_have_unknown_edges = has_recent_departure || MayHaveMovedSince(call_id, min_time);
   for (const NodeIdentity& node : silent_edges_) outcome.unreachable_nodes.push_back(node.id);
   return outcome;
 }

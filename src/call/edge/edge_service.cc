@@ -39,6 +39,11 @@ EdgeService::EdgeService(const EdgeContext& context, OverloadControl& overload, 
             responder(call != calls_.end() ? call->second.DescribeSubscribers(request.participant_ids)
                                            : DescribeSubscribersRequest::Response());
           })),
+      coverage_handler_(context.messenger.RegisterRequestHandler<EdgeCoverageRequest>(
+          [this](const MessageSender& sender, const EdgeCoverageRequest& request, const auto& responder) {
+            responder(context_.membership.GetViewVersion() >= request.view_version &&
+                      HasReportedAllCalls(sender.id));
+          })),
       membership_observer_(
           context.membership.AddObserver({.on_lease_changed = [this](bool) { CheckIsolation(); },
                                           .on_view_changed = [this] { HandleMembershipChange(); }})) {
@@ -73,6 +78,13 @@ void EdgeService::HandleMembershipChange() {
 bool EdgeService::HasMembers(const CallId& call_id) const {
   const auto call = calls_.find(call_id);
   return call != calls_.end() && call->second.CountMembers() > 0;
+}
+
+bool EdgeService::HasReportedAllCalls(NodeId controller_id) {
+  return std::ranges::all_of(calls_, [&](auto& entry) {
+    const ControllerLink& link = entry.second.GetControllerLink();
+    return link.IsAttached() || link.GetControllerId() != controller_id;
+  });
 }
 
 // The calls that came to this node last are shed first.

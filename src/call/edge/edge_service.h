@@ -28,6 +28,7 @@ class EdgeService {
  private:
   void HandleMembershipChange();
   bool HasMembers(const CallId& call_id) const;
+  bool HasReportedAllCalls(NodeId controller_id);
   void CheckIsolation();
   void ShedVideo();
   void RunMaintenance();
@@ -45,6 +46,7 @@ class EdgeService {
   Registration state_handler_;
   Registration data_handler_;
   Registration description_handler_;
+  Registration coverage_handler_;
   Registration membership_observer_;
 };
 

@@ -5,6 +5,7 @@
 #include "call/protocol/call_settings.h"
 #include "call/protocol/connection_quality.h"
 #include "cluster/membership/message.h"
+#include "cluster/membership/node_record.h"
 
 namespace ronde {
 
@@ -56,10 +57,21 @@ struct SettingsOutcome {
   bool was_connected = false;
   // Edges with participants of the call that have not confirmed the settings.
   std::vector<NodeId> unreachable_nodes;
-  // The controller has taken the call over recently, so any node may be an edge that has not reported yet.
+  // The controller has taken the call over, and any node may be an edge that has not reported since.
   bool may_have_unknown_edges = false;
 
   RONDE_SERIALIZE(was_connected, unreachable_nodes, may_have_unknown_edges)
+};
+
+// The response is true if the receiver has `view_version`, and has reported each of its calls that the sender
+// controls. Release 0.2.0 has no handler.
+struct EdgeCoverageRequest {
+  static constexpr MessageType kType{"call.edge_coverage", Lane::kControl};
+  using Response = bool;
+
+  ViewVersion view_version{};
+
+  RONDE_SERIALIZE(view_version)
 };
 
 // Tells a node of settings that are durable. Only the call's controller answers without an error.
