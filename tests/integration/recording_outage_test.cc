@@ -1,4 +1,4 @@
-// What a recording saves and reports while etcd is down.
+// What a recording saves and reports while etcd or its controller is down.
 
 #include "base/auth/tokens.h"
 #include "tests/integration/api_test_support.h"
@@ -99,6 +99,20 @@ TEST_F(RecordingOutageTest, MixesMicrophoneThatIsTurnedOnWithoutController) {
   }
   world_.RunFor(200ms);
   EXPECT_EQ(cluster_.GetNodeCounters(encoder_index_).GetValues().at("audio_mix_packets_passed"), 100);
+}
+
+TEST_F(RecordingOutageTest, LeavesDuringFailoverOfControllerAreNoLostConnections) {
+  ScriptedParticipant& alice = Join("alice", edge_index_);
+  ScriptedParticipant& bob = Join("bob", encoder_index_);
+  ScriptedParticipant& carol = Join("carol", (controller_index_ + 3) % kNodeCount);
+  world_.RunFor(3s);
+  cluster_.KillNode(controller_index_);
+  bob.SendMessage(R"({"type": "leave"})");
+  carol.SendMessage(R"({"type": "leave"})");
+  world_.RunFor(4s);
+  alice.SendMessage(R"({"type": "leave"})");
+  world_.RunFor(13s);
+  EXPECT_EQ(RequestJson("GET", path_).at("stop_reason"), "participants_left");
 }
 
 }  // namespace

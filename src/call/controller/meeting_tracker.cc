@@ -19,14 +19,19 @@ void MeetingTracker::HandleReport(const EdgeReport& report, bool detects_losses,
       earliest = &participant;
   }
   if (earliest != nullptr) AddPresence(*earliest, now);
-  if (!detects_losses) return last_seen_times_.clear();
+  if (!detects_losses) {
+    leave_times_.clear();
+    return last_seen_times_.clear();
+  }
   for (const Participant& participant : report.participants) {
     WallTime& last_seen_time = last_seen_times_.try_emplace(participant.identity, now).first->second;
     if (!participant.is_unconfirmed) last_seen_time = now;
   }
   if (now < next_pruning_time_) return;
   next_pruning_time_ = now + kResumeTimeout;
-  std::erase_if(last_seen_times_, [&](const auto& entry) { return now - entry.second > kResumeTimeout; });
+  const auto is_expired = [&](const auto& entry) { return now - entry.second > kResumeTimeout; };
+  std::erase_if(last_seen_times_, is_expired);
+  std::erase_if(leave_times_, is_expired);
 }
 
 void MeetingTracker::HandleDeparture(const Departure& departure, WallTime now) {
@@ -34,6 +39,8 @@ void MeetingTracker::HandleDeparture(const Departure& departure, WallTime now) {
   if (departure.reason == DepartureReason::kReplaced) return;
   const WallTime time = std::min(departure.time.value_or(now), now);
   const bool was_seen = last_seen_times_.erase(participant.identity) > 0;
+  WallTime& leave_time = leave_times_[participant.identity];
+  leave_time = std::max(leave_time, time);
   if (was_seen) last_leave_time_ = std::max(last_leave_time_, time);
   if (participant.is_unconfirmed) return;
   if (departure.reason == DepartureReason::kRemoved || departure.reason == DepartureReason::kCallEnded) {
@@ -58,8 +65,11 @@ bool MeetingTracker::AdoptState(const CallState& state, WallTime presence_time) 
   const WallTime join_time = confirmed != participants.end() ? (*confirmed)->join_time : presence_time;
   presence_time = std::max(presence_time, join_time);
   if (AddEarlierMeeting(join_time, presence_time)) return false;
-  for (const Participant* participant : participants)
-    last_seen_times_.try_emplace(participant->identity, presence_time);
+  for (const Participant* participant : participants) {
+    const auto leave = leave_times_.find(participant->identity);
+    if (leave == leave_times_.end() || leave->second < participant->join_time)
+      last_seen_times_.try_emplace(participant->identity, presence_time);
+  }
   AddPresence(state.meeting.value_or(Meeting{join_time}), join_time, presence_time);
   return true;
 }

@@ -76,6 +76,8 @@ class MeetingTracker {
   WallTime last_leave_time_ = WallTime::min();
   // By identity, of those who have not said that they left.
   std::map<std::string, WallTime> last_seen_times_;
+  // By identity. The state that another edge hands over can still list them.
+  std::map<std::string, WallTime> leave_times_;
   WallTime next_pruning_time_;
 };
 
