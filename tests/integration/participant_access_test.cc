@@ -390,5 +390,28 @@ TEST_F(ParticipantAccessTest, DataKeepsItsOrderWhenControllerMovesDuringRetransm
   EXPECT_THAT(guest.data_payloads, testing::ElementsAre("first", "second"));
 }
 
+TEST_F(ParticipantAccessTest, RemovalDisconnectsAlthoughItsEdgeReceivesOnlyTheReadmission) {
+  const int controller_index = StartCall();
+  ScriptedParticipant& guest = Join("guest", (controller_index + 2) % kNodeCount);
+  world_.RunFor(1s);
+  // The last two requests share one write, so no version of the settings has the removal.
+  world_.GetMetadataService().SetLatency(20ms);
+  for (const char* action : {"other/remove", "guest/remove", "guest/readmit"}) {
+    client_host_.SendHttpRequest(cluster_.GetEndpoints().http_addresses.at(controller_index),
+                                 {"POST", fmt::format("/v1/calls/call/participants/{}", action),
+                                  "Bearer " + cluster_.GetEndpoints().keys.api_key},
+                                 10s, [](const auto&) {});
+    world_.RunFor(5ms);
+  }
+  world_.RunFor(1s);
+  ASSERT_FALSE(guest.is_open);
+  EXPECT_EQ(WaitForEviction(guest), "removed");
+
+  const ScriptedParticipant& rejoin = Join("guest", guest.node_index);
+  RequestJson("POST", "/v1/calls/call/participants/guest/readmit");
+  world_.RunFor(1s);
+  EXPECT_TRUE(rejoin.IsInCall());
+}
+
 }  // namespace
 }  // namespace ronde::tools

@@ -22,6 +22,9 @@ std::optional<DepartureReason> CallSettings::FindEviction(const Participant& par
   if (has_ended || (end_time && participant.join_time < std::max(end_time, creation_time)))
     return DepartureReason::kCallEnded;
   if (removed_identities.contains(participant.identity)) return DepartureReason::kRemoved;
+  if (const auto readmission = readmission_times.find(participant.identity);
+      readmission != readmission_times.end() && participant.join_time < readmission->second)
+    return DepartureReason::kRemoved;
   // A backend's identity can have the same form, but not the participant's ID.
   if (const std::optional<uint32_t> caller_hash = ReadCallerHash(participant.identity);
       caller_hash && participant.identity == FormatPinIdentity(participant.id)) {
@@ -59,6 +62,8 @@ bool CallSettings::MergeCopy(const CallSettings& copy) {
   expiry_time = std::max(expiry_time, copy.expiry_time);
   removed_identities.insert(copy.removed_identities.begin(), copy.removed_identities.end());
   pin_removal_times.insert(copy.pin_removal_times.begin(), copy.pin_removal_times.end());
+  for (const auto& [identity, time] : copy.readmission_times)
+    readmission_times[identity] = std::max(readmission_times[identity], time);
   for (const auto& [identity, kinds] : copy.muted_kinds_by_identity)
     muted_kinds_by_identity[identity].insert(kinds.begin(), kinds.end());
   if (!layout) layout = copy.layout;

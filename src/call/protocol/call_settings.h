@@ -41,6 +41,8 @@ struct CallSettings {
   std::optional<WallTime> inherited_change_time;
   // Of those `removed_identities` that came with a PIN. Later calls of the same caller are refused.
   std::map<std::string, WallTime> pin_removal_times;
+  // By identity. Its earlier sessions stay removed, also on a node that never had the removal's version.
+  std::map<std::string, WallTime> readmission_times;
   Bytes unknown_fields;
 
   // The recordings that were started until then must stop.
@@ -55,7 +57,7 @@ struct CallSettings {
   bool operator==(const CallSettings&) const = default;
   RONDE_SERIALIZE(version, expiry_time, creation_time, has_ended, end_time, removed_identities,
                   muted_kinds_by_identity, layout, repeated_end_time, change_time, change_generation,
-                  inherited_change_time, pin_removal_times)
+                  inherited_change_time, pin_removal_times, readmission_times)
 };
 
 }  // namespace ronde

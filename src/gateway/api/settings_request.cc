@@ -18,6 +18,13 @@ constexpr int64_t kMinTtlSeconds = 3h / 1s;
 constexpr int64_t kMaxTtlSeconds = 30 * 24h / 1s;
 constexpr TimeDelta kDefaultTtl = 24h;
 
+// Readmissions share the capacity of the removals, and the oldest is dropped first.
+void LimitReadmissions(CallSettings& settings) {
+  auto& times = settings.readmission_times;
+  while (!times.empty() && times.size() + settings.removed_identities.size() > kMaxRestrictedIdentityCount)
+    times.erase(std::ranges::min_element(times, {}, [](const auto& entry) { return entry.second; }));
+}
+
 Error MakeFieldError(std::string_view name, std::string_view expectation) {
   return {ErrorCode::kInvalidArgument, fmt::format("the field {:?} must be {}", name, expectation)};
 }
@@ -97,7 +104,7 @@ Status SettingsRequest::ApplyTo(CallSettings& settings, WallTime now) const {
       if (ReadCallerHash(identity)) settings.pin_removal_times.try_emplace(identity, now);
       break;
     case SettingsAction::kReadmit:
-      settings.removed_identities.erase(identity);
+      if (settings.removed_identities.erase(identity) > 0) settings.readmission_times[identity] = now;
       settings.pin_removal_times.erase(identity);
       break;
     case SettingsAction::kMute:
@@ -109,6 +116,7 @@ Status SettingsRequest::ApplyTo(CallSettings& settings, WallTime now) const {
       }
       break;
   }
+  LimitReadmissions(settings);
   if (std::max(settings.removed_identities.size(), muted_kinds.size()) <= kMaxRestrictedIdentityCount)
     return kOk;
   return Error{ErrorCode::kResourceExhausted,
