@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include "platform/core_count.h"
 #include "platform/files.h"
 #include "server/configuration/etcd_certificates.h"
 #include "server/local_cluster/process_commands.h"
@@ -74,7 +75,11 @@ TEST_F(ProcessConfigTest, ReadsObjectStorageAndKeepsReplicasByDefault) {
 TEST_F(ProcessConfigTest, ResolvesPathsAndDisablesFaultInjectionByDefault) {
   const NodeProcessConfig config = *LoadNodeProcessConfig(WriteConfig(kNodeConfig));
   EXPECT_EQ(config.node.node_id, NodeId{7});
-  EXPECT_EQ(config.node.encoder_slots, 24);
+  const auto get_default_slots = [&](double core_count) {
+    return GetDefaultEncoderSlots(core_count, config.node.encoder_kind, config.node.burn_ns_per_pixel);
+  };
+  EXPECT_EQ(config.node.encoder_slots, get_default_slots(CountAvailableCores()));
+  EXPECT_EQ(get_default_slots(32), 24);
   EXPECT_EQ(config.cluster.key_file, directory.GetPath() / "keys.toml");
   EXPECT_EQ(config.data_directory, "/var/lib/ronde");
   EXPECT_TRUE(config.fault_file.empty());
