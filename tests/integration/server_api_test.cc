@@ -432,5 +432,24 @@ TEST_F(CallHistoryTest, OutlastsCrashOfAllNodes) {
   EXPECT_EQ(RequestJson("GET", "/v1/calls/call/explain"), explanation);
 }
 
+TEST_F(CallHistoryTest, OutlastsReplacementOfEachDiskAfterCrashOfAllNodes) {
+  ScriptedParticipant& alice = Join("alice", 0);
+  alice.Connect(1);
+  world_.RunFor(1s);
+  alice.SendMessage(R"({"type": "leave"})");
+  world_.RunFor(15s);
+  const boost::json::value explanation = RequestJson("GET", "/v1/calls/call/explain");
+  ASSERT_FALSE(explanation.at("timeline").as_array().empty());
+  RestartAllNodes(EventDisk::kKept);
+  for (int index = 0; index < kNodeCount; ++index) {
+    world_.RunFor(3s);
+    cluster_.KillNode(index);
+    world_.RunFor(3s);
+    ASSERT_TRUE(cluster_.RestartNode(index, EventDisk::kEmpty));
+  }
+  world_.RunFor(3s);
+  EXPECT_EQ(RequestJson("GET", "/v1/calls/call/explain"), explanation);
+}
+
 }  // namespace
 }  // namespace ronde::tools

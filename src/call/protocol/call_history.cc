@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/hash.h"
 #include "cluster/membership/rendezvous_hash.h"
 
 namespace ronde {
@@ -27,11 +28,16 @@ struct CallHistory::CopyMessage {
 };
 
 template <typename Record>
-void CallHistory::Log<Record>::Append(Entry<Record> entry) {
-  entries.push_back(std::move(entry));
-  if (entries.size() <= kCapacity) return;
-  entries.pop_front();
-  if (copy_index > 0) --copy_index;
+void CallHistory::Log<Record>::Append(std::vector<Entry<Record>>& batch, const NodeIdentity& owner) {
+  std::erase_if(batch, [&](const Entry<Record>& entry) {
+    return !entry_hashes.insert(ComputeHash(Serialize(entry))).second;
+  });
+  for (const Entry<Record>& entry : batch) entries.push_back({entry.call_id, entry.record, owner});
+  while (entries.size() > kCapacity) {
+    entry_hashes.erase(ComputeHash(Serialize(entries.front())));
+    entries.pop_front();
+    if (copy_index > 0) --copy_index;
+  }
 }
 
 template <typename Record>
@@ -78,21 +84,20 @@ void CallHistory::AddConnection(const CallId& call_id, ConnectionReport report) 
   StoreEntries({.connections = {{call_id, std::move(report)}}}, self_);
 }
 
-void CallHistory::AppendEntries(CopyMessage batch, const NodeIdentity& owner) {
-  for (auto& entry : batch.events) events_.Append({std::move(entry.call_id), std::move(entry.record), owner});
-  for (auto& entry : batch.connections)
-    connections_.Append({std::move(entry.call_id), std::move(entry.record), owner});
+void CallHistory::AppendEntries(CopyMessage& batch, const NodeIdentity& owner) {
+  events_.Append(batch.events, owner);
+  connections_.Append(batch.connections, owner);
 }
 
 void CallHistory::StoreEntries(CopyMessage batch, const NodeIdentity& owner) {
+  AppendEntries(batch, owner);
   if (batch.events.empty() && batch.connections.empty()) return;
   disk_log_.AppendRecord(Serialize(batch), scheduler_.GetWallTime() + kRetention);
-  AppendEntries(std::move(batch), owner);
 }
 
-// Without an owner, the entries are not copied again: another node has them on its disk.
+// It is unknown whether another node still has the entries, so this node copies them again.
 void CallHistory::LoadEntries(ByteView record) {
-  if (Result<CopyMessage> batch = Deserialize<CopyMessage>(record)) AppendEntries(*std::move(batch), {});
+  if (Result<CopyMessage> batch = Deserialize<CopyMessage>(record)) AppendEntries(*batch, self_);
 }
 
 CallRecords CallHistory::FindRecords(const CallRecordQuery& query) const {

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <unordered_set>
 
 #include "base/io/timer.h"
 #include "call/protocol/call_records.h"
@@ -39,20 +40,22 @@ class CallHistory {
   };
   template <typename Record>
   struct Log {
-    // Drops the oldest entry beyond the capacity.
-    void Append(Entry<Record> entry);
+    // Removes from `batch` what the log already has, and appends the rest with `owner`. Drops the oldest
+    // entries beyond the capacity.
+    void Append(std::vector<Entry<Record>>& batch, const NodeIdentity& owner);
     // Returns the next entries of `self` without a copy, and marks them as copied.
     std::vector<Entry<Record>> TakeBatch(const NodeIdentity& self);
     // Makes the entries of `owner` uncopied entries of `self`.
     void AdoptEntries(const NodeIdentity& owner, const NodeIdentity& self);
 
     std::deque<Entry<Record>> entries;
+    std::unordered_set<uint64_t> entry_hashes;
     size_t copy_index = 0;  // No earlier entry needs a copy.
   };
   struct CopyMessage;
 
-  // Appends the entries of `batch` with `owner`.
-  void AppendEntries(CopyMessage batch, const NodeIdentity& owner);
+  // Appends the entries of `batch` with `owner`, and leaves only the new ones in it.
+  void AppendEntries(CopyMessage& batch, const NodeIdentity& owner);
   void StoreEntries(CopyMessage batch, const NodeIdentity& owner);
   void LoadEntries(ByteView record);
   void HandleCopy(const NodeIdentity& sender, CopyMessage message);
