@@ -1,5 +1,4 @@
 #include "recording/service/recording_test_support.h"
-#include "testing/known_issue.h"
 
 namespace ronde {
 namespace {
@@ -22,17 +21,14 @@ class BacklogHolderTest : public testing::Test {
     for (const RecordingId& id : ids) cluster.GetService(2).StopRecording(id, [](const auto&) {});
     world.RunFor(1s);
   }
-  // Returns the shortest saved duration.
-  TimeDelta StopRecordings() {
-    TimeDelta duration = TimeDelta::max();
+  void ExpectSavedDuration(TimeDelta min_duration) {
     world.RunFor(40s);
     for (const RecordingId& id : ids) {
       EXPECT_EQ(cluster.StopRecording(2, id), RecordingState::kStopped);
       const RecordingTimeline timeline = cluster.GetTimeline(2, id);
       cluster.ExpectValidTimeline(2, timeline);
-      duration = std::min<TimeDelta>(duration, kTestFrameInterval * CountFrames(timeline));
+      EXPECT_GE(CountFrames(timeline), min_duration / kTestFrameInterval) << id;
     }
-    return duration;
   }
 
   RecordingCluster cluster{3};
@@ -46,7 +42,7 @@ TEST_F(BacklogHolderTest, WriterWithoutWriteSetHasHolder) {
   world.RunFor(15s);
   cluster.RestartNode(1);
   cluster.RestartNode(0);
-  ExpectKnownIssue("CORE-34", StopRecordings() >= 18800ms);
+  ExpectSavedDuration(18800ms);
 }
 
 TEST_F(BacklogHolderTest, WriterReplacesRevokedHolderThatStaysInWriteSet) {
@@ -54,7 +50,7 @@ TEST_F(BacklogHolderTest, WriterReplacesRevokedHolderThatStaysInWriteSet) {
   world.RunFor(15s);
   cluster.RestartNode(0);
   cluster.RestartNode(1);
-  ExpectKnownIssue("CORE-37", StopRecordings() >= 19400ms);
+  ExpectSavedDuration(19400ms);
 }
 
 TEST_F(BacklogHolderTest, BacklogSurvivesRollingRestartThatBeginsWithWriter) {
@@ -64,7 +60,7 @@ TEST_F(BacklogHolderTest, BacklogSurvivesRollingRestartThatBeginsWithWriter) {
     world.RunFor(8s);
   }
   cluster.GetDisk(2).SetFull(false);
-  ExpectKnownIssue("CORE-35", StopRecordings() >= 19900ms);
+  ExpectSavedDuration(19900ms);
 }
 
 TEST_F(BacklogHolderTest, BacklogSurvivesRollingRestartThatEndsWithWriter) {
@@ -74,7 +70,7 @@ TEST_F(BacklogHolderTest, BacklogSurvivesRollingRestartThatEndsWithWriter) {
     world.RunFor(8s);
   }
   cluster.GetDisk(2).SetFull(false);
-  ExpectKnownIssue("CORE-35", StopRecordings() >= 19900ms);
+  ExpectSavedDuration(19900ms);
 }
 
 }  // namespace

@@ -26,6 +26,7 @@ constexpr TimeDelta kMaxAppendTimeout = 8s;
 constexpr TimeDelta kMaxSaveDelay = kStoreTimeout + 400ms;
 // A composite has its own clock, so it pauses for this long only without a lease or without CPU time.
 constexpr TimeDelta kMaxEncoderPause = 1s;
+constexpr TimeDelta kFinishedTailInterval = 500ms;
 
 bool IsRetryable(const Status& status) {
   return !status && status.GetError().code == ErrorCode::kUnavailable;
@@ -58,6 +59,7 @@ RecordingWriter::RecordingWriter(RecordingContext& context, Config config)
 Task<Status> RecordingWriter::WriteLedger() {
   Result<StoredRecording> stored = co_await OpenLedger();
   is_open_ = true;
+  if (stored) tail_sender_.AddStorageNodes(stored->record.storage_nodes);
   if (stored) stored = co_await WaitForPredecessors(*stored);
   Status status = kOk;
   if (!stored) status = stored.GetError();
@@ -131,9 +133,17 @@ void RecordingWriter::FinishLedger() {
   if (on_finish_) on_finish_();
   if (IsEncoderStalled(kMaxEncoderPause)) assembler_.MarkMissingFrames();
   flush_deadline_ = context_.scheduler.GetNow() + kFlushTimeout;
-  if (is_behind_) tail_sender_.SendFrames(ledger_id_, write_set_);
+  if (is_behind_) background_tasks_.AddTask(SendTailUntilClosed());
   assembler_.FlushSegment();
   WakeTask();
+}
+
+Task<Status> RecordingWriter::SendTailUntilClosed() {
+  while (!is_closing_) {
+    tail_sender_.SendFrames(ledger_id_, write_set_);
+    co_await SleepFor(context_.scheduler, kFinishedTailInterval);
+  }
+  co_return kOk;
 }
 
 std::optional<WriterStatus> RecordingWriter::UpdateStatus() {
@@ -381,6 +391,7 @@ Task<Status> RecordingWriter::ReplaceWriteSet(std::vector<NodeIdentity> write_se
       co_await context_.catalog.UpdateRecording(config_.recording_id, replace_write_set);
   if (!stored) co_return stored.GetError();
   write_set_ = std::move(write_set);
+  tail_sender_.AddStorageNodes(stored->record.storage_nodes);
   is_write_set_uncertain_ = false;
   // A store watches the nodes that its appends name, so those that stay must receive the new write set too.
   acknowledging_nodes_.clear();

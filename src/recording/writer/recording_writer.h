@@ -61,6 +61,8 @@ class RecordingWriter {
   Task<Status> ProbeNewReplicas(std::vector<NodeIdentity> write_set, std::shared_ptr<const Segment> segment);
   Task<Status> ReplaceWriteSet(std::vector<NodeIdentity> write_set);
   Task<Status> StoreReducedRate();
+  // Keeps a holder for the backlog of a writer that gets no more frames.
+  Task<Status> SendTailUntilClosed();
   Task<Status> CloseLedger();
   // Returns the ledger if this writer may still change it, with the saved segments sealed.
   Result<Ledger*> SealOwnLedger(RecordingRecord& record) const;

@@ -36,7 +36,8 @@ struct StoreTailMessage {
   LedgerId ledger_id;
   CaptureTime saved_end_time;
   TailFrames frames;
-  RONDE_SERIALIZE(ledger_id, saved_end_time, frames)
+  std::set<NodeId> storage_nodes;  // Only with a backlog.
+  RONDE_SERIALIZE(ledger_id, saved_end_time, frames, storage_nodes)
 };
 
 struct ReadTailRequest {
@@ -136,19 +137,31 @@ Task<TailFrames> FetchTail(RecordingContext& context, LedgerId ledger_id, std::v
   co_return frames;
 }
 
-// Returns the tails of the consecutive failed ledgers up to `last_number`, the newest first. The last is not
-// empty.
+// Returns the consecutive failed ledgers up to `last_number` that may still have a tail, the newest first.
+std::vector<LedgerId> ListFailedLedgers(const RecordingContext& context, const StoredRecording& recording,
+                                        uint32_t last_number) {
+  const RecordingRecord& record = recording.record;
+  std::vector<LedgerId> ledger_ids = {record.GetLedgerId(recording.id, last_number)};
+  for (uint32_t number = last_number; number > 0 && ledger_ids.size() < kMaxTailCount; --number) {
+    const Ledger& previous = record.ledgers[number - 1];
+    const bool has_failed = previous.HasFailed() || (previous.state == LedgerState::kOpen &&
+                                                     context.membership.IsRevoked(previous.writer));
+    if (!has_failed || context.scheduler.GetWallTime() - record.ledgers[number].open_time > kTailLifetime)
+      break;
+    ledger_ids.push_back(record.GetLedgerId(recording.id, number - 1));
+  }
+  return ledger_ids;
+}
+
+// Returns the tails of `ListFailedLedgers`. The last is not empty.
 Task<std::vector<TailFrames>> FetchTails(RecordingContext& context, StoredRecording recording,
                                          uint32_t last_number) {
   const RecordingRecord& record = recording.record;
   std::vector<TailFrames> tails;
-  for (uint32_t number = last_number;; --number) {
-    TailFrames frames = co_await FetchTail(context, record.GetLedgerId(recording.id, number),
-                                           ListPossibleHolders(context, record));
+  const std::vector<LedgerId> ledger_ids = ListFailedLedgers(context, recording, last_number);
+  for (const LedgerId& ledger_id : ledger_ids) {
+    TailFrames frames = co_await FetchTail(context, ledger_id, ListPossibleHolders(context, record));
     tails.push_back(std::move(frames));
-    if (number == 0 || tails.size() == kMaxTailCount || !record.ledgers[number - 1].HasFailed() ||
-        context.scheduler.GetWallTime() - record.ledgers[number].open_time > kTailLifetime)
-      break;
   }
   while (!tails.empty() && tails.back().video.empty()) tails.pop_back();
   co_return tails;
@@ -245,38 +258,52 @@ bool TailSender::IsSendDue() const {
   const auto is_due = [&](CaptureTime time) { return last_frame_time_ - time >= kSendInterval; };
   // The gap of a crash would not cover the time of late audio. The first message waits for the write set.
   return is_due(GetCaptureTime(frames_.video.front())) ||
-         (holder_ != NodeIdentity{} &&
+         (copier_.GetHolder() != NodeIdentity{} &&
           std::ranges::any_of(frames_.late_audio, is_due, &LateAudioPacket::time));
 }
 
 void TailSender::SendFrames(const LedgerId& ledger_id, std::vector<NodeIdentity> write_set) {
   StoreTailMessage message{ledger_id, saved_end_time_, std::exchange(frames_, {})};
-  std::erase(write_set, context_.membership.GetSelf().identity);
-  if (!write_set.empty() && context_.membership.HasLease()) {
-    // The hash spreads one node's recordings over its links.
-    const size_t index = ComputeHash(AsBytes(ledger_id.recording_id)) % write_set.size();
-    // The write set keeps changing during a storage fault, and the backlog should depend on one node only.
-    const bool has_backlog =
-        !message.frames.video.empty() &&
-        GetCaptureTime(message.frames.video.front()) - saved_end_time_ > kMaxTailDuration;
-    if ((!has_backlog || !context_.membership.IsLive(holder_)) &&
-        std::exchange(holder_, write_set[index]) != write_set[index] && has_backlog)
-      resend_time_ = CaptureTime();
-    context_.messenger.Send(holder_.id, message);
-    ResendPage(ledger_id);
+  // The write set keeps changing during a storage fault, and the backlog should depend on one node only.
+  const bool has_backlog = IsBacklog(sent_frames_);
+  if (context_.membership.HasLease() && ((has_backlog && context_.membership.IsLive(copier_.GetHolder())) ||
+                                         copier_.SelectHolder(context_, ledger_id, std::move(write_set)))) {
+    if (has_backlog) message.storage_nodes = copier_.GetStorageNodes();
+    context_.messenger.Send(copier_.GetHolder().id, message);
+    if (has_backlog || sent_frames_.video.empty()) copier_.SendPage(context_, ledger_id, sent_frames_);
   }
   if (CountBytes(sent_frames_) < kMaxTailBytes) MergeFrames(std::move(message.frames), sent_frames_);
 }
 
-void TailSender::ResendPage(const LedgerId& ledger_id) {
+bool TailCopier::SelectHolder(const RecordingContext& context, const LedgerId& ledger_id,
+                              std::vector<NodeIdentity> preferred_nodes) {
+  std::vector<NodeIdentity> nodes = std::move(preferred_nodes);
+  std::erase_if(nodes, [&](const NodeIdentity& node) {
+    return node.id == context.GetSelfId() || !context.membership.IsLive(node);
+  });
+  if (nodes.empty()) {
+    for (const NodeId node_id : storage_nodes_) {
+      const NodeRecord* node = context.membership.FindNode(node_id);
+      if (node != nullptr && node_id != context.GetSelfId()) nodes.push_back(node->identity);
+    }
+  }
+  if (nodes.empty()) return false;
+  // The hash spreads one node's recordings over its links.
+  const NodeIdentity holder = nodes[ComputeHash(AsBytes(ledger_id.recording_id)) % nodes.size()];
+  if (std::exchange(holder_, holder) != holder) resend_time_ = CaptureTime();
+  return true;
+}
+
+void TailCopier::SendPage(RecordingContext& context, const LedgerId& ledger_id, const TailFrames& frames) {
   if (!resend_time_) return;
-  const StoreTailMessage message{ledger_id, saved_end_time_,
-                                 ReadPage(sent_frames_, {ledger_id, *resend_time_})};
+  const StoreTailMessage message{.ledger_id = ledger_id,
+                                 .frames = ReadPage(frames, {ledger_id, *resend_time_}),
+                                 .storage_nodes = storage_nodes_};
   resend_time_.reset();
   if (message.frames.video.empty()) return;
   const CaptureTime last_time = GetCaptureTime(message.frames.video.back());
-  if (last_time < GetCaptureTime(sent_frames_.video.back())) resend_time_ = last_time + 1us;
-  context_.messenger.Send(holder_.id, message);
+  if (last_time < GetCaptureTime(frames.video.back())) resend_time_ = last_time + 1us;
+  context.messenger.Send(holder_.id, message);
 }
 
 TailStore::TailStore(RecordingContext& context)
@@ -287,10 +314,19 @@ TailStore::TailStore(RecordingContext& context)
                       std::erase_if(tails_,
                                     [&](const auto& entry) { return entry.second.update_time < min_time; });
                     }),
+      copy_timer_(context.scheduler, [this] { CopyBacklogs(); }),
+      membership_observer_(context.membership.AddObserver(
+          {.on_node_revoked =
+               [this](const NodeIdentity&) {
+                 copy_timer_.StartNoLaterThan(context_.scheduler.GetNow() + kSendInterval);
+               }})),
       store_handler_(context.messenger.RegisterHandler<StoreTailMessage>(
           [this](const MessageSender& sender, StoreTailMessage message) {
-            if (!context_.membership.IsRevoked(sender))
-              AddFrames(message.ledger_id, message.saved_end_time, std::move(message.frames));
+            if (context_.membership.IsRevoked(sender)) return;
+            Tail& tail = tails_[message.ledger_id];
+            if (!tail.copier.IsCopying()) tail.copier.SetHolder(sender);
+            tail.copier.AddStorageNodes(message.storage_nodes);
+            AddFrames(tail, message.saved_end_time, std::move(message.frames));
           })),
       read_handler_(context.messenger.RegisterRequestHandler<ReadTailRequest>(
           [this](const MessageSender&, const ReadTailRequest& request, const auto& responder) {
@@ -300,8 +336,17 @@ TailStore::TailStore(RecordingContext& context)
   expiry_timer_.StartPeriodic(kExpiryInterval);
 }
 
-void TailStore::AddFrames(const LedgerId& ledger_id, CaptureTime saved_end_time, TailFrames frames) {
-  Tail& tail = tails_[ledger_id];
+void TailStore::CopyBacklogs() {
+  for (auto& [ledger_id, tail] : tails_) {
+    const bool has_holder = context_.membership.IsLive(tail.copier.GetHolder());
+    if (!IsBacklog(tail.frames) || (has_holder && !tail.copier.IsCopying())) continue;
+    if (has_holder || tail.copier.SelectHolder(context_, ledger_id, {}))
+      tail.copier.SendPage(context_, ledger_id, tail.frames);
+    copy_timer_.StartAfter(kSendInterval);
+  }
+}
+
+void TailStore::AddFrames(Tail& tail, CaptureTime saved_end_time, TailFrames frames) {
   tail.update_time = context_.scheduler.GetNow();
   tail.frames.EraseSavedFrames(saved_end_time);
   if (CountBytes(tail.frames) + CountBytes(frames) > kMaxTailBytes)
@@ -309,14 +354,16 @@ void TailStore::AddFrames(const LedgerId& ledger_id, CaptureTime saved_end_time,
   MergeFrames(std::move(frames), tail.frames);
 }
 
-Task<bool> HasUnsavedTail(RecordingContext& context, StoredRecording recording, uint32_t number) {
-  const ReadTailRequest request{.ledger_id = recording.record.GetLedgerId(recording.id, number),
-                                .max_byte_count = 1};
+Task<bool> HasUnsavedTail(RecordingContext& context, StoredRecording recording, uint32_t last_number) {
+  const std::vector<LedgerId> ledger_ids = ListFailedLedgers(context, recording, last_number);
   const std::vector<NodeId> nodes = ListPossibleHolders(context, recording.record);
   Channel<Result<TailFrames>> responses;
-  for (const NodeId node_id : nodes)
-    context.messenger.Call(node_id, request, kProbeTimeout, responses.CreateCallback());
-  for (size_t count = 0; count < nodes.size(); ++count) {
+  for (const LedgerId& ledger_id : ledger_ids) {
+    const ReadTailRequest request{.ledger_id = ledger_id, .max_byte_count = 1};
+    for (const NodeId node_id : nodes)
+      context.messenger.Call(node_id, request, kProbeTimeout, responses.CreateCallback());
+  }
+  for (size_t count = 0; count < ledger_ids.size() * nodes.size(); ++count) {
     const Result<TailFrames> page = co_await responses.Receive();
     if (page && !page->video.empty()) co_return true;
   }

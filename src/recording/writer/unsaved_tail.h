@@ -35,6 +35,29 @@ struct TailFrames {
   RONDE_SERIALIZE(video, audio, late_audio)
 };
 
+// Selects the other node that holds a tail, and sends it the frames that it lacks.
+class TailCopier {
+ public:
+  // Successors ask only the recording's storage nodes for a tail.
+  void AddStorageNodes(const auto& nodes) { storage_nodes_.insert(nodes.begin(), nodes.end()); }
+  const std::set<NodeId>& GetStorageNodes() const { return storage_nodes_; }
+  const NodeIdentity& GetHolder() const { return holder_; }
+  // `holder` has all frames.
+  void SetHolder(const NodeIdentity& holder) { holder_ = holder; }
+  bool IsCopying() const { return resend_time_.has_value(); }
+
+  // Selects one of `preferred_nodes`, or else a storage node. Returns false if no other is live.
+  bool SelectHolder(const RecordingContext& context, const LedgerId& ledger_id,
+                    std::vector<NodeIdentity> preferred_nodes);
+  void SendPage(RecordingContext& context, const LedgerId& ledger_id, const TailFrames& frames);
+
+ private:
+  std::set<NodeId> storage_nodes_;
+  NodeIdentity holder_;
+  // The holder lacks the frames from this time on.
+  std::optional<CaptureTime> resend_time_;
+};
+
 // The writer's side.
 class TailSender {
  public:
@@ -44,25 +67,21 @@ class TailSender {
   void AddAudio(CaptureTime time, const Frame& packet);
   void AddLateAudio(CaptureTime time, const Frame& packet);
   void MarkSaved(const SegmentInfo& segment);
+  void AddStorageNodes(const std::set<NodeId>& nodes) { copier_.AddStorageNodes(nodes); }
   bool IsSendDue() const;
   void SendFrames(const LedgerId& ledger_id, std::vector<NodeIdentity> write_set);
 
  private:
-  void ResendPage(const LedgerId& ledger_id);
-
   RecordingContext& context_;
   TailFrames frames_;
   // Until they are saved, for the next holder.
   TailFrames sent_frames_;
-  // The holder lacks `sent_frames_` from this time on.
-  std::optional<CaptureTime> resend_time_;
   CaptureTime saved_end_time_;
   CaptureTime last_frame_time_;
-  // The node that received the last frames.
-  NodeIdentity holder_;
+  TailCopier copier_;
 };
 
-// A replica's side.
+// A replica's side. When the node that sent a backlog is gone, it copies the backlog to another one.
 class TailStore {
  public:
   explicit TailStore(RecordingContext& context);
@@ -71,19 +90,24 @@ class TailStore {
   struct Tail {
     TailFrames frames;
     Timestamp update_time;
+    TailCopier copier;
   };
 
-  void AddFrames(const LedgerId& ledger_id, CaptureTime saved_end_time, TailFrames frames);
+  void AddFrames(Tail& tail, CaptureTime saved_end_time, TailFrames frames);
+  void CopyBacklogs();
 
   RecordingContext& context_;
   std::map<LedgerId, Tail> tails_;
   Timer expiry_timer_;
+  Timer copy_timer_;
+  Registration membership_observer_;
   Registration store_handler_;
   Registration read_handler_;
 };
 
-// Returns true if a node answers that it has frames of the failed ledger `number` of `recording`.
-Task<bool> HasUnsavedTail(RecordingContext& context, StoredRecording recording, uint32_t number);
+// Returns true if a node answers that it has frames of the failed ledger `last_number` of `recording`, or of
+// the failed ledgers before it.
+Task<bool> HasUnsavedTail(RecordingContext& context, StoredRecording recording, uint32_t last_number);
 
 // Closes the failed ledger `last_number` of `recording`, and returns the segments that follow its last one,
 // up to the opening of the next ledger. If it saved no frame of its own, the tails of the failed ledgers
