@@ -121,14 +121,12 @@ Status RoomMedia::Negotiate(SipDescription remote, SdpRole role) {
 
 void RoomMedia::UpdateParticipant() {
   if (entry_ || (record_.predates_restore && !is_started_)) return;
+  Participant& participant = record_.admission.participant;
+  // After a takeover before the ACK, the room joins with its answer to the re-INVITE.
+  if (record_.term == 0 || is_started_) participant.is_dialling = !is_started_;
   if (!participant_) {
-    Admission admission = record_.admission;
-    if (record_.term == 0 && !has_joined_) {
-      admission.participant.is_dialling = !is_started_;
-      admission.participant.join_generation = record_.admission.participant.join_generation =
-          admission.participant.generation;
-    }
-    participant_.emplace(context_, admission, connection_, record_.composite_time, callbacks_);
+    if (record_.term == 0 && !has_joined_) participant.join_generation = participant.generation;
+    participant_.emplace(context_, record_.admission, connection_, record_.composite_time, callbacks_);
     if (const auto time = std::exchange(record_.claim_time, std::nullopt))
       participant_->HandlePreviousOwnerEnd(*time);
   }

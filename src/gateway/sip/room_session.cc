@@ -315,9 +315,9 @@ void RoomSession::HandleAck(const SipMessage& ack) {
   if (std::exchange(pending_ack_, std::nullopt)->has_answer) {
     if (const Status status = media_.ApplyDescription(ack.body, SdpRole::kAnswer); !status)
       return HangUp(status.GetError().message);
-    ReplicateRecord();
   }
   Establish();
+  ReplicateRecord();
 }
 
 std::optional<NodeId> RoomSession::SelectRelayNode() const {
