@@ -249,6 +249,7 @@ void CallController::AdoptState(const CallState& state, std::optional<WallTime> 
   is_adoption_pending_ |= !std::exchange(has_adopted_state_, true);
   if (state.needs_h264_cameras) h264_end_time_ = context_.scheduler.GetNow() + kH264Hold;
   renditions_.AdoptRenditions(state.renditions);
+  is_composite_recorded_ |= state.recording_id.has_value();
   recording_.AdoptState(state, presence_time);
   RemoveEvictedParticipants(presence_time.value_or(context_.scheduler.GetWallTime()));
 }
@@ -385,8 +386,13 @@ void CallController::UpdateState() {
       state.audio_nodes.push_back(node);
   }
   recording_.FillState(roster_.FindEarliestConfirmedParticipant() != nullptr, state);
+  // The composite would record the newcomers' speech from their edges, and an update of it needs authority.
+  if (is_composite_recorded_ && !state.IsRecorded() && recording_.MayHaveRecording() &&
+      !context_.membership.HasAuthority())
+    renditions_.StopRendition(kMainComposite);
   if (recording_.IsRecordingKnown() && context_.membership.HasLease()) {
     renditions_.ApplyDemand(ComputeDemand(state));
+    is_composite_recorded_ = state.recording_id.has_value();
   }
   recording_.SetCompositeRefused(renditions_.IsRefused(kMainComposite));
   state.renditions = renditions_.ListStatuses();

@@ -101,6 +101,7 @@ class CallController {
   Roster roster_;
   std::map<NodeIdentity, Edge> edges_;
   RenditionSet renditions_;
+  bool is_composite_recorded_ = false;  // By the last demand that this or an earlier controller has applied.
   CallState state_;
   bool has_resumed_participant_ = false;
   bool has_adopted_state_ = false;

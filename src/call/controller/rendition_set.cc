@@ -106,6 +106,10 @@ void RenditionSet::HandleNodeRevoked(NodeIdentity node) {
   for (const auto& [key, entry] : entries_) entry.supervisor->HandleNodeRevoked(node);
 }
 
+void RenditionSet::StopRendition(const RenditionKey& key) {
+  if (const auto entry = entries_.extract(key)) entry.mapped().supervisor->StopRendition();
+}
+
 void RenditionSet::StopAllRenditions() {
   for (const auto& [key, entry] : entries_) entry.supervisor->StopRendition();
   entries_.clear();

@@ -43,6 +43,7 @@ class RenditionSet {
   void AdoptRenditions(std::span<const RenditionStatus> statuses);
   void ApplyDemand(const RenditionDemand& demand);
   void HandleNodeRevoked(NodeIdentity node);
+  void StopRendition(const RenditionKey& key);
   void StopAllRenditions();
 
   // Sorted by key.
