@@ -171,3 +171,21 @@ test("the lobby opens and joins while the recording state is unknown", async (co
   await guest.clickButton("Join the call");
   await guest.waitForNodeId();
 });
+
+test("the lobby keeps refreshing after a failed admission", async (context) => {
+  const cluster = await Cluster.start(context, ["--nodes=1"]);
+  const guest = await Participant.open(cluster, cluster.joinUrls[0], "red");
+  const { page } = guest;
+  // The node answers the join, and the admission times out, as it does without a controller.
+  await page.evaluate(() => {
+    const { parse } = JSON;
+    JSON.parse = (text) => {
+      const message = parse(text);
+      return ["call", "participants"].includes(message?.type) ? { type: "pong" } : message;
+    };
+  });
+  await guest.clickButton("Join the call");
+  await page.getByText("Cannot join").waitFor({ timeout: 60_000 });
+  cluster.runCommand("recording", "start", "demo");
+  await page.getByText("This call is being recorded.").waitFor();
+});

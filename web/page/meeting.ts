@@ -76,7 +76,12 @@ export class Meeting {
     getElement("leave").onclick = () => room.disconnect();
   }
 
-  get isInLobby(): boolean {
+  /** The room is "connected" before its admission, and returns to the lobby if that fails. */
+  get needsPreview(): boolean {
+    return !this.lifetime.signal.aborted && (this.isInLobby || this.isJoining);
+  }
+
+  private get isInLobby(): boolean {
     return this.room.state === "new" || this.room.state === "connecting";
   }
 

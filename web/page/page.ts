@@ -20,7 +20,7 @@ async function runLobby(): Promise<void> {
     const result: CallPreview | RondeError = await nodes
       .runOnAnyNode((url) => fetchCallPreview(url, token))
       .catch((error: RondeError) => error);
-    if (meeting && !meeting.isInLobby) return;
+    if (meeting && !meeting.needsPreview) return;
     if (!(result instanceof RondeError)) {
       nodes.setStandbyUrls(result.standbyUrls);
       meeting ??= new Meeting(token, nodes, result);
@@ -33,7 +33,7 @@ async function runLobby(): Promise<void> {
     if (!meeting?.isJoining)
       showText("warning", result instanceof RondeError ? "The service cannot be reached. Trying again." : "");
     await new Promise((resolve) => setTimeout(resolve, PREVIEW_INTERVAL_MS));
-  } while (!meeting || meeting.isInLobby);
+  } while (!meeting || meeting.needsPreview);
 }
 
 getElement("rejoin").onclick = runLobby;
