@@ -115,5 +115,57 @@ TEST_F(RecordingOutageTest, LeavesDuringFailoverOfControllerAreNoLostConnections
   EXPECT_EQ(RequestJson("GET", path_).at("stop_reason"), "participants_left");
 }
 
+// The only participant leaves, rejoins while etcd is down, and leaves again 20 s later.
+class ContinuedMeetingTest : public RecordingOutageTest {
+ protected:
+  void RunMeeting(bool is_first_leave_stored) {
+    ScriptedParticipant& first = Join("alice", edge_index_);
+    world_.RunFor(5s);
+    SetMetadataAvailable(is_first_leave_stored);
+    first.SendMessage(R"({"type": "leave"})");
+    world_.RunFor(2s);
+    SetMetadataAvailable(false);
+    ScriptedParticipant& second = Join("alice", edge_index_);
+    world_.RunFor(20s);
+    second.SendMessage(R"({"type": "leave"})");
+    leave_time_ = client_host_.GetWallTime();
+    world_.RunFor(2s);
+  }
+
+  void ExpectGapUntilLeave() {
+    world_.RunFor(140s);
+    const json::value recording = RequestJson("GET", path_);
+    EXPECT_EQ(recording.at("stop_reason"), "participants_left");
+    EXPECT_EQ(recording.at("health"), "incomplete");
+    ASSERT_EQ(recording.at("gaps").as_array().size(), 1) << recording;
+    const WallTime end_time(TimeDelta(recording.at_pointer("/gaps/0/end_us").as_int64()));
+    EXPECT_LT(std::chrono::abs(end_time - leave_time_), 500ms) << recording;
+  }
+
+  WallTime leave_time_;
+};
+
+TEST_F(ContinuedMeetingTest, GapOutlastsControllerAndOutdatedPendingStop) {
+  RunMeeting(/*is_first_leave_stored=*/true);
+  cluster_.KillNode(controller_index_);
+  SetMetadataAvailable(true);
+  ExpectGapUntilLeave();
+}
+
+TEST_F(ContinuedMeetingTest, GapOutlastsControllerWithoutPendingStop) {
+  RunMeeting(/*is_first_leave_stored=*/false);
+  cluster_.KillNode(controller_index_);
+  SetMetadataAvailable(true);
+  ExpectGapUntilLeave();
+}
+
+TEST_F(ContinuedMeetingTest, GapOutlastsStartThatExecutesOutdatedPendingStop) {
+  RunMeeting(/*is_first_leave_stored=*/true);
+  cluster_.KillNode(controller_index_);
+  SetMetadataAvailable(true);
+  RequestJson("POST", "/v1/recordings", R"({"call_id": "call"})");
+  ExpectGapUntilLeave();
+}
+
 }  // namespace
 }  // namespace ronde::tools

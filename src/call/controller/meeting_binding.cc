@@ -27,6 +27,7 @@ void MeetingBinding::FollowMeeting(const MeetingTracker& tracker) {
 void MeetingBinding::SetMeetingEnd(const MeetingTracker::Interval& interval) {
   is_in_progress_ = has_had_newcomers_ = false;
   pending_stop_ = interval.end;
+  is_end_observed_ = true;
   max_join_time_ = interval.max_join_time;
 }
 
@@ -67,7 +68,10 @@ void MeetingBinding::Update(const RecordingRecord* record, MeetingTracker& track
       is_in_progress_ = tracker.IsOccupied() && tracker.GetMeeting()->start_time <= last_progress_time_;
     }
   }
-  if (!is_in_progress_ && !pending_stop_ && record != nullptr && record->pending_stop) {
+  if (!is_in_progress_ && record != nullptr && record->pending_stop &&
+      (!pending_stop_ ||
+       (!is_end_observed_ && pending_stop_->empty_time < record->pending_stop->empty_time))) {
+    is_end_observed_ = false;
     pending_stop_ = record->pending_stop;
     max_join_time_ = pending_stop_->empty_time +
                      (pending_stop_->reason == StopReason::kParticipantsLeft ? kRejoinTimeout : 0s);
@@ -98,6 +102,7 @@ bool MeetingBinding::IsRecordedMeeting(const Meeting& meeting, const RecordingRe
 
 void MeetingBinding::SetLastActivityTime(WallTime time, WallTime now) {
   if (!NeedsLastActivityTime()) return;
+  is_end_observed_ = false;
   pending_stop_ = CreateLostStop(std::min(time, now));
   pending_stop_->deadline = std::max(pending_stop_->deadline, now + kRejoinTimeout);
   // The participants may have left at that time.

@@ -11,8 +11,27 @@ namespace {
 constexpr TimeDelta kPollInterval = 500ms;
 
 // Returns true if it has changed `record`.
+bool ApplyUnsavedMeeting(const MeetingNote& note, RecordingRecord& record) {
+  const PendingStop& stop = note.unsaved_meeting->stop;
+  bool is_stop_outdated = false;
+  if (record.stop_time) {
+    // A pending stop was executed although the meeting had continued.
+    is_stop_outdated =
+        *record.stop_time < note.GetFirstTime() && (record.stop_reason == StopReason::kParticipantsLeft ||
+                                                    record.stop_reason == StopReason::kParticipantsLost);
+    if (is_stop_outdated) record.stop_time = stop.empty_time;
+  } else if (record.ledgers.empty() || record.ledgers.back().open_time <= note.GetFirstTime()) {
+    is_stop_outdated = !record.pending_stop || record.pending_stop->empty_time < stop.empty_time;
+    // A controller that has the meeting withdraws it.
+    if (is_stop_outdated) record.pending_stop = stop;
+  }
+  return record.MarkMissingEncoder(note.GetFirstTime(), note.last_occupied_time) || is_stop_outdated;
+}
+
+// Likewise.
 bool ApplyNote(const MeetingNote& note, RecordingRecord& record) {
   if (record.deletion_time) return false;
+  if (note.unsaved_meeting) return ApplyUnsavedMeeting(note, record);
   bool has_changed = false;
   if (const std::optional<WallTime> armed_time = FindArmedTime(record);
       armed_time && *armed_time <= note.last_occupied_time) {
@@ -90,8 +109,9 @@ Task<Status> MeetingNoteHolder::WriteNote(MeetingNote note) {
     const Result<RecordingPage> page = co_await pages.Receive();
     if (!page) co_return page.GetError();
     for (const RecordingSummary& summary : page->recordings) {
-      if (summary.start_time > note.last_occupied_time || summary.stop_time.value_or(first_time) < first_time)
-        continue;
+      const bool is_concurrent = summary.start_time <= note.last_occupied_time &&
+                                 summary.stop_time.value_or(first_time) >= first_time;
+      if (note.unsaved_meeting ? summary.id != note.unsaved_meeting->recording_id : !is_concurrent) continue;
       const Result<StoredRecording> stored = co_await recording_service_.UpdateRecord(summary.id, apply_note);
       if (!stored) co_return stored.GetError();
     }

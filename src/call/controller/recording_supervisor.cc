@@ -42,6 +42,8 @@ RecordingSupervisor::RecordingSupervisor(const ControllerContext& context,
       confirmation_time_(creation_time_),
       meeting_note_(call_id_, context.scheduler, context.messenger, context.membership,
                     context.meeting_notes),
+      refusal_note_(call_id_, context.scheduler, context.messenger, context.membership,
+                    context.meeting_notes),
       backoff_(kRetryPolicy),
       tasks_(context.scheduler),
       late_writes_(context.scheduler) {}
@@ -237,6 +239,7 @@ void RecordingSupervisor::SetRecordingId(const std::optional<RecordingId>& recor
   if (recording_id == recording_id_) return;
   if (const std::optional<TimeRange> refusal = std::exchange(unwritten_refusal_, std::nullopt))
     late_writes_.AddTask(WriteLateRefusal(*recording_id_, *refusal));
+  refusal_note_.AbandonNote();
   recording_id_ = recording_id;
   record_.reset();
   binding_ = {};
@@ -300,7 +303,20 @@ bool RecordingSupervisor::IsMeetingDurable() const {
          (meeting_note_.IsDurable() && noted_meeting_number_ == meeting_.GetMeetingNumber());
 }
 
+void RecordingSupervisor::UpdateRefusalNote() {
+  // The note of an unbound record's meeting marks the same time.
+  if (!unwritten_refusal_ || IsRecordUnbound()) return refusal_note_.WithdrawNote();
+  if (!record_ || (!binding_.IsInProgress() && !binding_.GetPendingStop())) return;
+  const auto [start_time, end_time] = *unwritten_refusal_;
+  const PendingStop stop = binding_.GetPendingStop().value_or(CreateLostStop(meeting_.GetLastOccupiedTime()));
+  if (stop.empty_time <= start_time) return refusal_note_.WithdrawNote();
+  refusal_note_.UpdateNote(
+      start_time, is_composite_refused_ ? stop.empty_time : std::min(end_time, stop.empty_time),
+      /*video_start_time=*/{}, /*unadmitted_identities=*/{}, UnsavedMeeting{*recording_id_, stop});
+}
+
 void RecordingSupervisor::UpdateMeetingNote() {
+  UpdateRefusalNote();
   if (std::exchange(noted_meeting_number_, meeting_.GetMeetingNumber()) != noted_meeting_number_) {
     meeting_note_.FlushNote();
     meeting_note_.AbandonNote();

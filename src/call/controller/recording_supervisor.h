@@ -82,6 +82,8 @@ class RecordingSupervisor {
   bool IsRecordUnbound() const;
   bool IsMeetingDurable() const;
   void UpdateMeetingNote();
+  // Keeps `unwritten_refusal_` and the end of its meeting on other nodes.
+  void UpdateRefusalNote();
   void RunWaitingAdmissions();
   // `time` is when a publisher joined. Only a resumed or replaced session can correct a known start.
   void UpdateVideoStart(WallTime time, bool is_earlier_session);
@@ -118,6 +120,7 @@ class RecordingSupervisor {
   MeetingTracker meeting_;
   MeetingBinding binding_;
   MeetingNoteAuthor meeting_note_;
+  MeetingNoteAuthor refusal_note_;
   int noted_meeting_number_ = 0;
   std::map<NodeId, std::function<void()>> waiting_admissions_;
   CallSettings settings_;

@@ -6,10 +6,20 @@
 #include "base/io/timer.h"
 #include "call/protocol/call_settings.h"
 #include "cluster/membership/messenger.h"
+#include "recording/model/ledger.h"
 
 namespace ronde {
 
 class MeetingNoteStore;
+
+// A recording had no encoder for the duration of a note.
+struct UnsavedMeeting {
+  RecordingId recording_id;
+  // Applies unless the meeting has continued after the note.
+  PendingStop stop;
+
+  RONDE_SERIALIZE(recording_id, stop)
+};
 
 // A call had participants, and its recording's record may not say so yet.
 struct MeetingNote {
@@ -26,6 +36,7 @@ struct MeetingNote {
   std::optional<WallTime> first_join_time;
   // Everyone who has joined, if nobody was admitted. Otherwise empty.
   std::set<std::string> unadmitted_identities;
+  std::optional<UnsavedMeeting> unsaved_meeting;
 
   // True if the note describes only joins that `settings` refuse, which are not a meeting.
   bool IsRefused(const CallSettings& settings, WallTime now) const;
@@ -33,7 +44,7 @@ struct MeetingNote {
     return first_join_time.value_or(video_start_time.value_or(last_occupied_time));
   }
   RONDE_SERIALIZE(id, call_id, last_occupied_time, video_start_time, is_withdrawn, first_join_time,
-                  unadmitted_identities)
+                  unadmitted_identities, unsaved_meeting)
 };
 
 // Follows the note. The response means that the receiver has it in memory, and on its disk unless that fails.
@@ -57,7 +68,8 @@ class MeetingNoteAuthor {
   // Call a few times per second. Nothing is sent or written for a note that is withdrawn within 100 ms.
   void UpdateNote(WallTime first_join_time, WallTime last_occupied_time,
                   std::optional<WallTime> video_start_time,
-                  const std::set<std::string>& unadmitted_identities = {});
+                  const std::set<std::string>& unadmitted_identities = {},
+                  std::optional<UnsavedMeeting> unsaved_meeting = {});
   // Sends and writes a note that is still within those 100 ms.
   void FlushNote();
   // Calls `on_durable` once three nodes have synced the note, or every holder that answers has. It waits for
