@@ -193,7 +193,7 @@ TEST_F(KnownIssueTest, FirewalledRoomSurvivesASecondDrainWhileItsFirstNodeIsDown
   ASSERT_EQ(room.CountRequests("INVITE"), 1);
   cluster_.DrainNode(std::stoi(std::string(
       std::ranges::find(room.requests, "INVITE", &SipMessage::method)->FindHeader(kNodeIdHeader))));
-  world_.RunFor(20s);
+  world_.RunFor(60s);
   ExpectKnownIssue("ROOM-1", room.CountRequests("INVITE") + room.CountRequests("BYE") > 1);
 }
 

@@ -96,8 +96,7 @@ class VideoIngress {
   std::function<void()> on_source_changed_;
   std::vector<Layer> layers_;
   std::unique_ptr<ScreenRateMeter> screen_meter_;  // Of the smallest layer. Null for a camera.
-  std::function<std::optional<Timestamp>()> get_microphone_time_ = [] { return std::nullopt; };
-  std::optional<FramePosition> last_position_;  // Of all layers.
+  std::optional<FramePosition> last_position_;     // Of all layers.
   std::optional<FramePosition> withdrawn_position_;
   uint8_t requested_keyframe_layers_ = 0;
   uint8_t started_layers_ = 0;

@@ -7,6 +7,7 @@
 #include "call/edge/video_ingress.h"
 #include "media/policy/delivery_policy.h"
 #include "testing/fake_cluster/fake_cluster.h"
+#include "testing/known_issue.h"
 
 namespace ronde {
 namespace {
@@ -238,7 +239,9 @@ TEST_F(VideoPathTest, WaitsForTheConsentChecksOfASenderThatIgnoresLivenessChecks
     sender_.path.last_receive_time = contexts_[0].scheduler.GetNow();
     world_.RunFor(100ms);
   }
-  world_.RunFor(6s);
+  world_.RunFor(250ms);
+  ExpectKnownIssue("2.11", subscription->GetSourceState().is_sender_silent);
+  world_.RunFor(5750ms);
   EXPECT_FALSE(subscription->GetSourceState().is_sender_silent);
   world_.RunFor(700ms);
   EXPECT_TRUE(subscription->GetSourceState().is_sender_silent);
