@@ -14,3 +14,4 @@ as a resume. Doing so for every dial was rejected: it would blank frozen tiles f
 **Cost.** In a call that has had several rungs, a redial gets its video 400 ms later, and frozen tiles are blanked until they move. One appended field in the response to a report.
 
 **Open.** A room with a PIN has a new identity in each call. The controller's response can also follow the room's ACK, and a new controller knows only the rungs that still run.
+Expected failure, for the PIN: `RoomRedialTest.RoomWithAPinGetsNoOlderTile`.
