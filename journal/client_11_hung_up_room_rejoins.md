@@ -9,3 +9,5 @@ Found by a model tester. The room's node failed after it had answered the BYE, a
 **Rejected.** Dropping the departures of ended sessions in the controller. After a failover, an edge repeats a departure that `EndedSessions` has and the event log may lack.
 
 **Test.** `SipAdmissionTest.RestoredRecordOfARoomThatHasHungUpIsNoStay`, which failed without the fix. The tester's two cases hold.
+
+**Wrong guess.** `MeetingTracker` gets the same departure, but uses up no waiting recording, since it ignores unconfirmed participants. See `RestoredRecordOfARoomThatHasHungUpKeepsARecordingArmed`.

@@ -9,3 +9,6 @@ Found by a model tester, without a fault. A node's only participant of the call 
 **Test.** `SipAdmissionTest.RemovalAppliesOnANodeWhoseOnlyParticipantIsAReplacedRoom`, which failed without the fix. The tester's case holds.
 
 **Cost.** One round trip for the next join on such an edge.
+
+**Lost response.** An edge that missed the refusal still admitted the identity. This was found by reading, and showed in 5 of 40 simulated removals. The controller now keeps an edge until it reports
+no connection. Test: `RemovalWaitsForANodeThatHasMissedTheRefusalOfItsOnlyRoom`. It drops only large packets: a blocked link gets a detour, and a node without any input is revoked.

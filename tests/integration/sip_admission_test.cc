@@ -170,5 +170,63 @@ TEST_F(SipAdmissionTest, RemovalAppliesOnANodeWhoseOnlyParticipantIsAReplacedRoo
   EXPECT_EQ(admitted_count, 0);
 }
 
+TEST_F(SipAdmissionTest, RemovalWaitsForANodeThatHasMissedTheRefusalOfItsOnlyRoom) {
+  Join("guest", 0);
+  const int controller_index = api_node_index_ = FindController();
+  // Each edge keeps reporting to that node for other calls.
+  for (int index = 0; index < 150; ++index) {
+    Join("other", index % kNodeCount, fmt::format("other{}", index));
+    world_.RunFor(7ms);
+  }
+  for (int index = 0; index < 40; ++index) {
+    const int edge_index = (controller_index + 1 + index % (kNodeCount - 1)) % kNodeCount;
+    ASSERT_EQ(DialAsBoardroom(AddRoom(kPhoneSdp), edge_index, "call"), 200);
+    world_.RunFor(6s + index * 25ms);
+    ASSERT_EQ(DialAsBoardroom(AddRoom(kPhoneSdp), controller_index, "call"), 200);
+    // The response is lost. Probes pass, so the controller takes no detour.
+    world_.GetNetwork().SetDatagramFilter(
+        [&](const SocketAddress& source, const SocketAddress& destination, ByteView datagram) {
+          return datagram.size() <= 100 ||
+                 source != cluster_.GetNodeHost(controller_index).GetAddress(source.port) ||
+                 destination != cluster_.GetNodeHost(edge_index).GetAddress(destination.port);
+        });
+    world_.RunFor(600ms);
+    const std::string identity = fmt::format("host{}", index);
+    const bool is_confirmed =
+        SendRequest({"POST", fmt::format("/v1/calls/call/participants/{}/remove", identity),
+                     "Bearer " + cluster_.GetEndpoints().keys.api_key})
+            .status == 200;
+    ScriptedParticipant& host =
+        participants_.emplace_back(client_host_, cluster_.GetEndpoints(), "call", identity);
+    host.Connect(edge_index);
+    world_.RunFor(100ms);
+    EXPECT_FALSE(is_confirmed && !host.FindLastMessage("call").is_null()) << "index=" << index;
+    world_.GetNetwork().SetDatagramFilter(nullptr);
+    world_.RunFor(5s);
+    EXPECT_FALSE(host.IsInCall());
+  }
+}
+
+TEST_F(SipAdmissionTest, RestoredRecordOfARoomThatHasHungUpKeepsARecordingArmed) {
+  ScriptedParticipant& probe = Join("probe", 0);
+  const int node_index = FindController() == 1 ? 2 : 1;
+  probe.SendMessage(R"({"type": "leave"})");
+  ScriptedRoom& room = AddRoom(CreateSdp());
+  ASSERT_EQ(DialAsBoardroom(room, node_index, "call"), 200);
+  world_.RunFor(2s);
+  ASSERT_TRUE(cluster_.SetNodeMetadataPartition(node_index, true));
+  ASSERT_EQ(room.SendRequest(room.CreateRequest("BYE")).status, 200);
+  room.reinvite_status = 481;
+  world_.RunFor(12s);
+  RequestJson("POST", "/v1/recordings", R"({"call_id": "call"})");
+  ASSERT_EQ(room.CountRequests("INVITE"), 0);
+  cluster_.KillNode(node_index);
+  ASSERT_TRUE(world_.RunUntil([&] { return room.CountRequests("INVITE") > 0; }, 20s));
+  world_.RunFor(140s);
+  const ScriptedParticipant& alice = Join("alice", 0);
+  world_.RunFor(1s);
+  EXPECT_TRUE(alice.FindLastMessage("call").at("recording").as_bool());
+}
+
 }  // namespace
 }  // namespace ronde::tools

@@ -163,7 +163,8 @@ EdgeReportResponse CallController::ApplyReport(NodeIdentity edge_node, EdgeRepor
         report.participants, [](const Participant& participant) { return participant.IsResumed(); });
     if (has_resumed_participant_ && IsInRecoveryPeriod()) settings_loader_.ScheduleSecondRead();
     if (report.previous_state) AdoptState(*report.previous_state, report.previous_presence_time);
-    if (report.participants.empty() && !report.has_pending_handover) edge.expiry_time = now;
+    // An edge admits joins itself until it learns that its connections were refused.
+    if (!edge.HasConnections()) edge.expiry_time = now;
     if (context_.membership.IsRevoked(edge_node)) HandleNodeRevoked(edge_node);
     ScheduleUpdate();
     std::erase_if(report.participants, [&](const Participant& participant) {

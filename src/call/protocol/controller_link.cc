@@ -142,7 +142,7 @@ void ControllerLink::HandleResponse(Result<EdgeReportResponse> response) {
   }
   presence_time_ = response->presence_time;
   if (response->meeting) callbacks_.on_meeting_named(*response->meeting);
-  // The controller may forget an edge whose connections it has all refused.
+  // A controller of release 0.2.0 forgets an edge whose connections it has all refused.
   is_tracked_ = std::ranges::any_of(reported_generations_, [&](const auto& connection) {
     return std::ranges::count(response->superseded_generations, connection) == 0;
   });
