@@ -241,20 +241,53 @@ TEST_F(RecordedMeetingTest, LastRequestOfParticipantDecides) {
   }
 }
 
-TEST_F(RecordedMeetingTest, SecondTakeoverDoesNotExtendALostMeeting) {
-  ScriptedParticipant& alice = Join("alice", edge_index_);
-  const std::string path = StartRecording();
-  world_.RunFor(5s);
-  ASSERT_NE(GetField(path, "writer_node"), controller_index_);
-  alice.Connect(controller_index_);
-  world_.RunFor(3s);
-  cluster_.KillNode(controller_index_);
+class LostMeetingTest : public RecordedMeetingTest {
+ protected:
+  // Kills the node with the controller and the only participant. The writer survives.
+  void SetUp() override {
+    ScriptedParticipant& alice = Join("alice", edge_index_);
+    const std::string path = StartRecording();
+    world_.RunFor(5s);
+    writer_index_ = GetField(path, "writer_node").to_number<int>();
+    ASSERT_NE(writer_index_, controller_index_);
+    alice.Connect(controller_index_);
+    world_.RunFor(3s);
+    cluster_.KillNode(controller_index_);
+  }
+  bool IsNewcomerRecorded(int node_index) {
+    const ScriptedParticipant& stranger = Join("stranger", node_index);
+    world_.RunFor(3s);
+    return IsToldOfRecording(stranger);
+  }
+
+  int writer_index_ = 0;
+};
+
+TEST_F(LostMeetingTest, SecondTakeoverDoesNotExtendIt) {
   world_.RunFor(4s);
   ASSERT_TRUE(cluster_.RestartNode(controller_index_, EventDisk::kKept));
   world_.RunFor(8500ms);
-  const ScriptedParticipant& stranger = Join("stranger", edge_index_);
+  EXPECT_FALSE(IsNewcomerRecorded(edge_index_));
+}
+
+TEST_F(LostMeetingTest, MetadataOutageDoesNotExtendIt) {
+  GetMetadata().SetAvailable(false);
+  world_.RunFor(10s);
+  GetMetadata().SetAvailable(true);
+  world_.RunFor(8s);
+  EXPECT_FALSE(IsNewcomerRecorded(edge_index_));
+  const Result<StoredRecording> stored =
+      DecodeEntry(GetMetadata().ReadRange({std::string(kRecordingPrefix), true}).at(0));
+  EXPECT_LE(stored->record.ledgers.back().last_activity_time.value(), client_host_.GetWallTime() - 17s);
+}
+
+TEST_F(LostMeetingTest, CrashOfTheWriterDoesNotExtendIt) {
+  world_.RunFor(4s);
+  ASSERT_TRUE(cluster_.RestartNode(controller_index_, EventDisk::kKept));
   world_.RunFor(3s);
-  ExpectKnownIssue("CORE-36", !IsToldOfRecording(stranger));
+  cluster_.KillNode(writer_index_);
+  world_.RunFor(5500ms);
+  ExpectKnownIssue("CORE-36", !IsNewcomerRecorded(controller_index_));
 }
 
 TEST_F(RecordedMeetingTest, ResumeOfNextMeetingDoesNotContinueRecording) {

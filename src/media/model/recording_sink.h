@@ -23,6 +23,9 @@ class RecordingSink {
   virtual void WriteFrame(const FramePointer& frame) = 0;
   // The composite is below its frame rate, which makes the recording incomplete.
   virtual void MarkReducedRate() = 0;
+  // The composite had input, or a request of its controller, at `time`. It outlives both, so its frames do
+  // not show that anybody is in the call.
+  virtual void MarkActivity(Timestamp time) = 0;
   // Takes the Opus packets of the call's mix in order. `time` is on the composite's timeline.
   virtual void WriteAudio(CaptureTime time, const FramePointer& packet) = 0;
   // Takes a speaker's Opus packet that missed the mix of `time`. It is saved with the segment in progress,

@@ -183,6 +183,7 @@ void Compositor::ComposeDuePicture() {
   }
   picture.scene.tiles.insert(picture.scene.tiles.end(), name_tiles_.begin(), name_tiles_.end());
   recording_audio_.StartWriting();
+  output_.MarkRecordingActivity(GetLastInputTime());
   output_.EncodePicture(std::move(picture));
 }
 

@@ -32,7 +32,9 @@ bool IsOutsideReserve(const Membership& membership, const StartRenditionRequest&
 struct RenditionHost::Rendition {
   void ApplyRequest() {
     if (producer) producer->SetContent(request);
-    if (IsRunning()) output->SetRecording(request.recording_id);
+    if (!IsRunning()) return;
+    output->SetRecording(request.recording_id);
+    output->MarkRecordingActivity(last_use_time);
   }
   bool IsRunning() const { return output && output->IsWriting(); }
   StartRenditionResponse GetResponse() const { return {StartOutcome::kStarted, output->GetLocation()}; }

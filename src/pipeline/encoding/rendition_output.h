@@ -39,6 +39,9 @@ class RenditionOutput {
   // For pictures that were due, and for which the node had no time. A lower rate is reported to the
   // subscribers, the recording and the log.
   void AddMissedPictures(int64_t count);
+  void MarkRecordingActivity(Timestamp time) {
+    if (recording_sink_) recording_sink_->MarkActivity(time);
+  }
   void WriteRecordingAudio(CaptureTime time, const FramePointer& packet) {
     if (recording_sink_) recording_sink_->WriteAudio(time, packet);
   }

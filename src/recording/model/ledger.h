@@ -65,6 +65,8 @@ struct Ledger {
   std::optional<bool> has_end_answer;
   // A time before the next ledger at which the call's composite could not start.
   std::optional<WallTime> refusal_time;
+  // See `RecordingSink::MarkActivity`. Set only in kFinished, and not by release 0.2.0.
+  std::optional<WallTime> last_activity_time;
   Bytes unknown_fields;
 
   // True if its writer did not close it.
@@ -95,7 +97,8 @@ struct Ledger {
   void CloseLedger(LedgerState closed_state);
 
   RONDE_SERIALIZE(epoch, state, writer, writer_sequence, open_time, end_time, fragments, write_set,
-                  has_dropped_frames, recovery_start_time, fenced_nodes, has_end_answer, refusal_time)
+                  has_dropped_frames, recovery_start_time, fenced_nodes, has_end_answer, refusal_time,
+                  last_activity_time)
 };
 
 // The call of an active recording is empty. The recording stops at `deadline`, unless its meeting continues.

@@ -138,6 +138,16 @@ struct QueryFlushRequest {
   RONDE_SERIALIZE(writer, writer_sequence)
 };
 
+// To the writer of an open ledger, which answers with its `Ledger::last_activity_time` so far.
+struct QueryActivityRequest {
+  static constexpr MessageType kType{"recording.query_activity", Lane::kControl};
+  using Response = std::optional<WallTime>;
+
+  NodeIdentity writer;
+  uint64_t writer_sequence = 0;
+  RONDE_SERIALIZE(writer, writer_sequence)
+};
+
 // To the writer of a stopped recording, which responds once it has saved its last frames and ended.
 struct FinishWriterRequest {
   static constexpr MessageType kType{"recording.finish_writer", Lane::kControl};

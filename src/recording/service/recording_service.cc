@@ -174,8 +174,28 @@ Task<Result<RecordingService::LastActivity>> RecordingService::FindLastActivityT
                               std::ranges::any_of(timeline->gaps, &TimelineGap::is_pending);
   if (timeline->segments.empty()) co_return LastActivity{timeline->summary.start_time, is_lower_bound};
   const TimelineSegment& segment = timeline->segments.back();
-  co_return LastActivity{WallTime((segment.end_time - segment.time_offset).time_since_epoch()),
-                         is_lower_bound};
+  const WallTime end_time((segment.end_time - segment.time_offset).time_since_epoch());
+  const Result<std::optional<WallTime>> activity_time = co_await FindWriterActivityTime(recording_id);
+  if (!activity_time) co_return activity_time.GetError();
+  co_return LastActivity{std::min(end_time, activity_time->value_or(end_time)), is_lower_bound};
+}
+
+Task<Result<std::optional<WallTime>>> RecordingService::FindWriterActivityTime(RecordingId recording_id) {
+  RecordingContext& context = components_->context;
+  Result<StoredRecording> stored = co_await context.catalog.ReadRecording(recording_id);
+  if (stored && !stored->record.ledgers.empty()) {
+    const Ledger& ledger = stored->record.ledgers.back();
+    if (ledger.state == LedgerState::kOpen && !context.membership.IsRevoked(ledger.writer)) {
+      const QueryActivityRequest request{ledger.writer, ledger.writer_sequence};
+      const Result<std::optional<WallTime>> time =
+          co_await context.CallNode(ledger.writer.id, request, kStoreTimeout);
+      if (time) co_return time;
+      // The writer may have closed its ledger meanwhile.
+      stored = co_await context.catalog.ReadRecording(recording_id);
+    }
+  }
+  if (!stored) co_return stored.GetError();
+  co_return stored->record.ledgers.empty() ? std::nullopt : stored->record.ledgers.back().last_activity_time;
 }
 
 Registration RecordingService::WatchActiveRecordings(std::function<void(const RecordingChange&)> callback) {

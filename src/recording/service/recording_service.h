@@ -143,6 +143,9 @@ class RecordingService {
 
  private:
   struct Components;
+
+  // Returns nothing if the last writer has failed, does not answer, or is of release 0.2.0.
+  Task<Result<std::optional<WallTime>>> FindWriterActivityTime(RecordingId recording_id);
   std::unique_ptr<Components> components_;
 };
 

@@ -128,6 +128,11 @@ Task<Status> RecordingWriter::StoreReducedRate() {
   co_return kOk;
 }
 
+std::optional<WallTime> RecordingWriter::GetLastActivityTime() const {
+  if (!last_activity_time_) return std::nullopt;
+  return context_.scheduler.GetWallTime() - (context_.scheduler.GetNow() - *last_activity_time_);
+}
+
 void RecordingWriter::FinishLedger() {
   if (flush_deadline_) return;
   if (on_finish_) on_finish_();
@@ -407,6 +412,7 @@ Task<Status> RecordingWriter::CloseLedger() {
     const Result<Ledger*> ledger = SealOwnLedger(record);
     if (!ledger) return ledger.GetError();
     (*ledger)->end_time = assembler_.GetEndTime();
+    (*ledger)->last_activity_time = GetLastActivityTime();
     (*ledger)->has_dropped_frames = assembler_.HasLostFrames() || has_reduced_rate_;
     (*ledger)->CloseLedger(LedgerState::kFinished);
     return Change::kWrite;

@@ -33,6 +33,10 @@ class RecordingWriter {
   void AddAudio(CaptureTime time, const FramePointer& packet);
   void AddLateAudio(CaptureTime time, const FramePointer& packet);
   void MarkReducedRate();
+  void MarkActivity(Timestamp time) {
+    last_activity_time_ = std::max(time, last_activity_time_.value_or(time));
+  }
+  std::optional<WallTime> GetLastActivityTime() const;
   // `callback` runs at the start of the first `FinishLedger`, and may still add audio.
   void SetFinishCallback(std::function<void()> callback) { on_finish_ = std::move(callback); }
   // Takes no more frames, saves the buffered ones for at most kFlushTimeout and closes the ledger.
@@ -90,6 +94,7 @@ class RecordingWriter {
   std::set<NodeIdentity> acknowledging_nodes_;  // Of the oldest unsaved segment.
 
   Timestamp last_frame_time_;
+  std::optional<Timestamp> last_activity_time_;
   bool is_open_ = false;
   bool is_closing_ = false;
   bool is_behind_ = false;

@@ -32,6 +32,10 @@ class WriterSink : public RecordingSink {
     if (const auto writer = writer_.lock()) writer->MarkReducedRate();
   }
 
+  void MarkActivity(Timestamp time) override {
+    if (const auto writer = writer_.lock()) writer->MarkActivity(time);
+  }
+
   void WriteAudio(CaptureTime time, const FramePointer& packet) override {
     if (const auto writer = writer_.lock()) writer->AddAudio(time, packet);
   }
@@ -78,6 +82,12 @@ WriterHost::WriterHost(RecordingContext& context, CheckScheduler schedule_check,
             const Result<Entry*> entry = FindWriter(request.writer, request.writer_sequence);
             if (!entry) return responder(entry.GetError());
             responder((*entry)->writer->IsFlushing());
+          })),
+      activity_handler_(context.messenger.RegisterRequestHandler<QueryActivityRequest>(
+          [this](const MessageSender&, const QueryActivityRequest& request, const auto& responder) {
+            const Result<Entry*> entry = FindWriter(request.writer, request.writer_sequence);
+            if (!entry) return responder(entry.GetError());
+            responder((*entry)->writer->GetLastActivityTime());
           })),
       tasks_(context.scheduler) {
   context.adopt_tail = std::bind_front(&WriterHost::AdoptTail, this);

@@ -48,6 +48,7 @@ class WriterHost {
   Registration query_handler_;
   Registration finish_handler_;
   Registration flush_handler_;
+  Registration activity_handler_;
   TaskSet tasks_;
 };
 
