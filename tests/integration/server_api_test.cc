@@ -144,7 +144,9 @@ TEST_F(ServerApiTest, RefusesUnknownQueryParametersAndFields) {
                   testing::HasSubstr(body.empty() ? "query parameter" : "field"));
     };
     expect_refusal(path + "?colour=1", "");
-    if (method != "GET") expect_refusal(path, R"({"colour": 1})");
+    if (method == "GET") continue;
+    expect_refusal(path + "?dry_run", "");
+    expect_refusal(path, R"({"colour": 1})");
   }
 }
 

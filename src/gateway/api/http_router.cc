@@ -156,8 +156,11 @@ void HttpRouter::HandleRequest(HttpRequest request, HttpResponder responder) con
                            .content_type = std::move(request.content_type)};
     for (const auto& parameter : url->params()) api_request.query_parameters[parameter.key] = parameter.value;
     if (route.access == Access::kApiKey && route.method != "GET") {
-      if (const Status status = api_request.CheckNoParameters(); !status)
-        return responder(MakeErrorResponse(status.GetError()));
+      // A parameter without a value, such as "?dry_run", asks for another change too.
+      for (const auto& [name, value] : api_request.query_parameters) {
+        if (!name.empty() || !value.empty())
+          return responder(MakeErrorResponse(MakeUnknownNameError("query parameter", name)));
+      }
     }
     return route.handler(api_request, std::move(responder));
   }
