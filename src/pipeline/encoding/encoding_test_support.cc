@@ -20,7 +20,10 @@ class TestSink : public RecordingSink {
   void WriteAudio(CaptureTime time, const FramePointer& packet) override {
     recording_.audio.emplace_back(time, packet);
   }
-  void WriteLateAudio(CaptureTime time, const FramePointer& packet) override { WriteAudio(time, packet); }
+  void WriteLateAudio(CaptureTime time, const FramePointer& packet) override {
+    WriteAudio(time, packet);
+    recording_.late_audio.push_back(packet);
+  }
   void SetFinishCallback(std::function<void()> callback) override {
     recording_.on_finish = std::move(callback);
   }

@@ -57,6 +57,7 @@ struct TestRecording {
   Epoch epoch{};
   std::vector<FramePointer> frames;
   std::vector<std::pair<CaptureTime, FramePointer>> audio;
+  std::vector<FramePointer> late_audio;  // Also in `audio`.
   std::function<void()> on_finish;
   bool is_finished = false;
 };

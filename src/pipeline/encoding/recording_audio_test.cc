@@ -219,7 +219,9 @@ TEST_F(RecordingAudioTest, HandoverRepeatsNoPacket) {
       std::ranges::lower_bound(successor.audio, successor.frames.at(0)->position.capture_time - 120ms, {},
                                &std::pair<CaptureTime, FramePointer>::first);
   ASSERT_NE(first_packet, successor.audio.end());
-  EXPECT_GT(first_packet->second->sequence, cluster.recordings.at(0).audio.back().second->sequence);
+  const auto last_sequence = cluster.recordings.at(0).audio.back().second->sequence;
+  EXPECT_GT(first_packet->second->sequence, last_sequence);
+  for (const FramePointer& packet : successor.late_audio) EXPECT_GT(packet->sequence, last_sequence);
 }
 
 TEST_F(RecordingAudioTest, WriterHasSpeechThatArrivedASecondAgo) {
