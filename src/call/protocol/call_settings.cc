@@ -58,19 +58,26 @@ bool CallSettings::MergeCopy(const CallSettings& copy) {
     return true;
   }
   if (copy.change_time <= inherited_change_time) return false;
-  inherited_change_time = copy.change_time;
+  const std::optional<WallTime> known_change_time = std::exchange(inherited_change_time, copy.change_time);
   expiry_time = std::max(expiry_time, copy.expiry_time);
   removed_identities.insert(copy.removed_identities.begin(), copy.removed_identities.end());
   pin_removal_times.insert(copy.pin_removal_times.begin(), copy.pin_removal_times.end());
-  for (const auto& [identity, time] : copy.readmission_times)
-    readmission_times[identity] = std::max(readmission_times[identity], time);
+  for (const auto& [identity, time] : copy.readmission_times) {
+    WallTime& own_time = readmission_times[identity];
+    // The repetition of a readmission that the restore had undone must remove no session.
+    const bool is_repeated = time > known_change_time && own_time > copy.change_time;
+    own_time = is_repeated ? time : std::max(own_time, time);
+  }
   for (const auto& [identity, kinds] : copy.muted_kinds_by_identity)
     muted_kinds_by_identity[identity].insert(kinds.begin(), kinds.end());
   if (!layout) layout = copy.layout;
   end_time = std::max(end_time, copy.end_time);
   repeated_end_time = std::max(repeated_end_time, copy.repeated_end_time);
-  creation_time = std::max(creation_time, copy.creation_time);
-  has_ended = (has_ended || copy.has_ended) && creation_time <= end_time;
+  // A second creation after the last end only repeats the first.
+  const std::optional<WallTime> first_creation_time = std::min(creation_time, copy.creation_time);
+  creation_time = first_creation_time > GetLastEndTime() ? first_creation_time
+                                                         : std::max(creation_time, copy.creation_time);
+  has_ended = (has_ended || copy.has_ended) && creation_time <= GetLastEndTime();
   if (has_ended) creation_time.reset();
   return true;
 }

@@ -18,6 +18,43 @@ TEST(CallSettingsTest, RecreatedCallRefusesAJoinThatWasConcurrentWithItsEnd) {
   EXPECT_FALSE(settings.FindEviction(guest, WallTime(30s)));
 }
 
+// Merges `copy`, changed at 20 s, into settings that were restored as of 10 s and changed at 40 s.
+CallSettings MergeAfterRestore(CallSettings settings, CallSettings copy) {
+  copy.expiry_time = WallTime(1h);
+  copy.MarkChanged(0, WallTime(20s));
+  settings.MarkChanged(0, WallTime(10s));
+  settings.MarkChanged(1, WallTime(40s));
+  EXPECT_TRUE(settings.MergeCopy(copy));
+  return settings;
+}
+
+TEST(CallSettingsTest, MergeKeepsTheFirstCreationAfterTheLastEnd) {
+  const CallSettings copy{.creation_time = WallTime(20s), .end_time = WallTime(10s)};
+  CallSettings settings{.creation_time = WallTime(40s), .end_time = WallTime(10s)};
+  const Participant guest{.join_time = WallTime(25s)};
+  EXPECT_FALSE(MergeAfterRestore(settings, copy).FindEviction(guest, WallTime(50s)));
+  settings.repeated_end_time = WallTime(30s);
+  EXPECT_TRUE(MergeAfterRestore(settings, copy).FindEviction(guest, WallTime(50s)));
+}
+
+TEST(CallSettingsTest, MergeKeepsAnEndOfACallThatHadEndedInTheBackup) {
+  EXPECT_TRUE(
+      MergeAfterRestore({.has_ended = true, .end_time = WallTime(10s), .repeated_end_time = WallTime(40s)},
+                        {.creation_time = WallTime(20s), .end_time = WallTime(10s)})
+          .has_ended);
+}
+
+TEST(CallSettingsTest, MergeIgnoresOnlyARepeatedReadmission) {
+  const auto merge_times = [](TimeDelta own_time, TimeDelta copy_time) {
+    return MergeAfterRestore({.readmission_times = {{"alice", WallTime(own_time)}}},
+                             {.readmission_times = {{"alice", WallTime(copy_time)}}})
+        .readmission_times.at("alice");
+  };
+  EXPECT_EQ(merge_times(40s, 20s), WallTime(20s));
+  EXPECT_EQ(merge_times(10s, 20s), WallTime(20s));
+  EXPECT_EQ(merge_times(40s, 10s), WallTime(40s));
+}
+
 TEST(CallSettingsTest, RemovalOfBackendIdentityWithPinPrefixRefusesNoOther) {
   CallSettings settings{.expiry_time = WallTime(1h), .removed_identities = {"sip-101"}};
   settings.pin_removal_times["sip-101"] = WallTime();
