@@ -138,8 +138,13 @@ EdgeReportResponse CallController::ApplyReport(NodeIdentity edge_node, EdgeRepor
   const Timestamp now = context_.scheduler.GetNow();
   EdgeReportResponse response;
   if (report.settings_version < settings_.version) response.settings = settings_;
-  const size_t evicted_count =
-      std::erase_if(report.participants, std::bind_front(&CallController::DetectEviction, this));
+  const size_t evicted_count = std::erase_if(report.participants, [&](const Participant& participant) {
+    if (!DetectEviction(participant)) return false;
+    // An edge of release 0.2.0 derives fewer evictions from the same settings.
+    if (report.settings_version == settings_.version)
+      response.superseded_generations.emplace_back(participant.id, participant.generation);
+    return true;
+  });
   Edge& edge = edges_[edge_node];
   if (!edge.report_time || *edge.report_time <= report.send_time) {
     edge = {report.send_time, now + kSilentEdgeTimeout, std::move(report.demanded_renditions)};
@@ -201,9 +206,10 @@ void CallController::ApplyConnections(NodeIdentity edge_node, const EdgeReport& 
       ended_sessions_.AddSession(call_id_, departure.participant.id);
   }
   ConnectionGenerations& superseded = response.superseded_generations;
-  superseded =
+  std::ranges::copy(
       roster_.ApplyReport(edge_node, report.participants, context_.scheduler.GetNow(),
-                          std::bind_front(&EndedSessions::IsRefused, &ended_sessions_, std::cref(call_id_)));
+                          std::bind_front(&EndedSessions::IsRefused, &ended_sessions_, std::cref(call_id_))),
+      std::back_inserter(superseded));
   for (const ParticipantId participant_id : roster_.TakeReplacedParticipants())
     ended_sessions_.AddSession(call_id_, participant_id);
   for (const Participant& participant : report.participants) {

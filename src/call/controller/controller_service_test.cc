@@ -109,6 +109,19 @@ class ControllerServiceTest : public testing::Test {
   size_t controller_index_ = 0;
 };
 
+TEST_F(ControllerServiceTest, RefusesARemovedSessionThatItsEdgeDoesNotEvict) {
+  GetNode(1).AddParticipant(1);
+  world_.RunFor(500ms);
+  ASSERT_TRUE(GetNode(1).link.IsTracked());
+  const WallTime now = GetNode(1).node.host.GetWallTime();
+  const CallSettings settings{
+      .version = Epoch{1}, .expiry_time = now + 1h, .readmission_times = {{"1", now}}};
+  GetNode(1).node.messenger->Call(GetNodeId(0), CallSettingsNotice{.call_id = kCallId, .settings = settings},
+                                  1s, [](const auto&) {});
+  world_.RunFor(3s);
+  EXPECT_FALSE(GetNode(1).link.IsTracked());
+}
+
 TEST_F(ControllerServiceTest, SharesOneCompositeBetweenEdgesAndRecordingUntilNobodyNeedsIt) {
   for (const size_t offset : {1, 2}) {
     GetNode(offset).AddParticipant(offset);
