@@ -129,7 +129,10 @@ bool EventOwner::Advance() {
     log_->ExpireParticipants();
   }
   log_->ExpireReplacements();
-  if (GetCommittedSequence() > 0) log_->MarkCommitted();
+  // A successor that drops `log_id` cannot note the log's delivery, so no disk may keep the log.
+  if (GetCommittedSequence() > 0 &&
+      std::ranges::none_of(peers_, [](const auto& entry) { return entry.second.drops_log_id; }))
+    log_->MarkCommitted();
   AdvanceRecovery();
   ReadRecordings();
   AnnounceUploads();
@@ -168,6 +171,7 @@ void EventOwner::FetchPage(NodeId node_id, bool is_recovered) {
       state = *std::move(whole_state);
     }
     source.is_fetched = true;
+    source.drops_log_id = !state || (!state->log_id && !state->is_uncommitted);
     if (!state) return;
     std::ranges::move(std::exchange(state->delivered_versions, {}), std::back_inserter(delivered_versions_));
     if (state->is_recovered) {

@@ -60,6 +60,7 @@ class EventOwner {
     Incarnation incarnation{};
     bool is_backup = false;
     bool is_fetched = false;
+    bool drops_log_id = false;  // It runs release 0.2.0.
     bool may_hold_copy = false;
     bool may_hold_recovered_copy = false;
     std::optional<RecoveredCopy> recovered_copy;

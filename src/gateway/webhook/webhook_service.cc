@@ -140,6 +140,8 @@ Result<std::optional<CallEventState>> WebhookService::FetchCopy(const NodeIdenti
   if (state == nullptr && queue_log_) state = queue_log_->FindRecoveredState(request.call_id);
   CallEventState page = state != nullptr ? CreateEventPage(*state, *request.first_event_index)
                                          : CallEventState{.is_recovered = true};
+  // Distinguishes a copy from an owner of release 0.2.0 from a response of that release.
+  page.is_uncommitted |= !page.log_id;
   if (queue_log_) page.delivered_versions = queue_log_->ListDeliveredVersions(request.call_id);
   return std::optional(std::move(page));
 }

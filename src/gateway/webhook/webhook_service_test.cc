@@ -108,6 +108,32 @@ TEST_F(WebhookServiceTest, ReplacementIsDeliveredIfItsEdgeNeverReports) {
   EXPECT_THAT(leave_reasons_, testing::ElementsAre("replaced"));
 }
 
+TEST_F(WebhookServiceTest, RestartedNodeEndsNoStayThatThePreviousReleaseMayHaveContinued) {
+  services_.clear();
+  std::vector<Registration> registrations;
+  for (size_t rank = 1; rank < kNodeCount; ++rank) {
+    Messenger& messenger = *cluster_.GetNode(ranked_ids_[rank]).messenger;
+    registrations.push_back(messenger.RegisterRequestHandler<FetchEventsRequest>(
+        [](const auto&, const auto&, const auto& responder) { responder(std::optional<CallEventState>()); }));
+    registrations.push_back(messenger.RegisterRequestHandler<StoreEventsRequest>(
+        [](const auto&, const auto&, const auto& responder) { responder(kOk); }));
+  }
+  simulation::FakeNode& node = cluster_.GetNode(ranked_ids_[0]);
+  ControllerContext context{node.host, *node.messenger, *node.membership, node.counters};
+  context.disk = &node.host.GetDisk();
+  const auto restart_owner = [&] {
+    services_.clear();
+    services_.emplace_back(context, recording_services_[ToInteger(ranked_ids_[0])], *this, "secret");
+  };
+  restart_owner();
+  services_.front().HandleReport({.call_id = "call", .participants = {CreateParticipant(1)}}, {});
+  world_.RunFor(3s);
+  restart_owner();
+  world_.RunFor(10s);
+  EXPECT_EQ(event_ids_by_type_["participant.joined"].size(), 1);
+  EXPECT_THAT(leave_reasons_, testing::IsEmpty());
+}
+
 TEST_F(WebhookServiceTest, NodeRefusesACopyForItsEarlierIncarnation) {
   std::optional<Status> status;
   cluster_.GetNode(ranked_ids_[0])

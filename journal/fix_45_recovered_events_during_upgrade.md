@@ -1,0 +1,15 @@
+# FIX-45: during an upgrade, a restarted node ended sessions a second time
+
+Found by a model tester; a regression of [1.6](known_1_6_lost_webhook_events.md). An upgraded node was killed, and its calls ended under nodes of 0.2.0. After its return, 4 of 12 calls got a `call.recovered` and a second `left` with another reason.
+
+**Cause.** Release 0.2.0 drops `log_id` and notes no delivered version, so the state on the disk seemed lost by all holders.
+
+**Fix.** A log stays uncommitted, and so off the disks, while a node that the owner fetched from runs 0.2.0. The owner recognizes that release by its response.
+
+**Rejected.** Discarding a recovered state beside such a node: the others may all be upgraded before the node returns.
+
+**Cost.** Until those nodes restart, such a call's events are only in memory, as in 0.2.0.
+
+**Not covered (from reading).** A node of 0.2.0 that joins the call's first seven nodes after the log was committed, and then ends the call while a holder is down.
+
+**Test.** `WebhookServiceTest.RestartedNodeEndsNoStayThatThePreviousReleaseMayHaveContinued` fails without the fix. The tester's case holds.
