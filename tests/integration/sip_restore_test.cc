@@ -1,6 +1,7 @@
 // Rooms and short PINs after a restore of the metadata store.
 
 #include "cluster/membership/membership_keys.h"
+#include "testing/known_issue.h"
 #include "tests/integration/api_test_support.h"
 #include "tests/integration/sip_room_test_support.h"
 
@@ -60,6 +61,13 @@ class SipRestoreTest : public ApiTest {
                            .at("pin")
                            .as_string());
   }
+  // Deletes the only PIN as a node of 0.2.0 does, and returns its key.
+  std::string RevokePinWithoutLog() {
+    simulation::SimulatedMetadataService& metadata = world_.GetMetadataService();
+    std::string pin_key = metadata.ReadRange({"/ronde/sip-pins/", true}).at(0).key;
+    EXPECT_TRUE(metadata.ApplyTransaction({.writes = {{pin_key}}}));
+    return pin_key;
+  }
   void ExpectAdmission(const std::string& pin, const CallId& call_id, bool is_admitted) {
     rooms_.emplace_back(world_, cluster_, CreateSdp()).Dial(1, call_id, [&](SipMessage& invite) {
       invite.request_uri.text = fmt::format("sip:*{}@node", pin);
@@ -115,6 +123,23 @@ TEST_F(SipRestoreTest, KeepsIssuesAndRevocationsOfShortPins) {
   ExpectAdmission(earlier_pin, "earlier", false);
   ExpectAdmission(later_pin, "later", false);
   ExpectAdmission(kept_pin, "kept", true);
+}
+
+TEST_F(SipRestoreTest, KeepsRevocationThatIsOnlyInTheBackup) {
+  const std::string pin = IssuePin("call");
+  RevokePinWithoutLog();
+  ExpectAdmission(pin, "call", false);
+  SaveBackup();
+  RestoreBackup();
+  ExpectAdmission(pin, "call", false);
+}
+
+TEST_F(SipRestoreTest, KeepsRevocationThatIsNeitherInTheBackupNorInALog) {
+  IssuePin("call");
+  SaveBackup();
+  const std::string pin_key = RevokePinWithoutLog();
+  RestoreBackup();
+  ExpectKnownIssue("OP-22", world_.GetMetadataService().ReadRange({pin_key}).empty());
 }
 
 TEST_F(SipRestoreTest, RestartDoesNotReturnPinThatWasRevokedAfterTheRestore) {

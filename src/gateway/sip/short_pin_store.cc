@@ -55,8 +55,14 @@ std::string ComputeKey(std::string_view pin, std::string_view token_key) {
   return FormatKey(ComputeMac("short pin", AsBytes(pin), token_key));
 }
 
-// Its value is a ShortPinRecord without a call, so the same sweep deletes it.
+// This key prevents a repetition of the issue. The issue itself writes it, so it exists also after a
+// revocation that only deletes `pin_key` and reaches no log, as on a node of 0.2.0.
 std::string GetTombstoneKey(const std::string& pin_key) { return pin_key + "/revoked"; }
+
+// The value is a ShortPinRecord without a call, so the same sweep deletes it.
+MetadataWrite CreateTombstoneWrite(const std::string& pin_key, WallTime expiry_time) {
+  return {GetTombstoneKey(pin_key), ShortPinFormat::Encode({"", expiry_time})};
+}
 
 std::string ComputeRequestKey(const PinRequest& request, std::string_view token_key) {
   return FormatKey(ComputeMac("pin request", Serialize(request), token_key));
@@ -94,6 +100,7 @@ void ShortPinStore::StorePin(const PinRequest& request, WallTime expiry_time, in
   const std::string key = ComputeKey(pin, current_key);
   MetadataTransaction transaction{.writes = {{key, ShortPinFormat::Encode({request.call_id, expiry_time})}},
                                   .reads = {{std::string(kKeyPrefix), true, key, kSweptKeyCount}}};
+  transaction.writes.push_back(CreateTombstoneWrite(key, expiry_time));
   if (!request.idempotency_key.empty())
     transaction.writes.push_back({ComputeRequestKey(request, current_key),
                                   PinRequestFormat::Encode({request.call_id, expiry_time, seed})});
@@ -235,8 +242,7 @@ void ShortPinStore::StoreRevocation(const std::vector<std::string>& pin_keys, Wa
   MetadataTransaction deletion;
   for (const std::string& key : pin_keys) deletion.writes.push_back({key});
   MetadataTransaction revocation = deletion;
-  for (const std::string& key : pin_keys)
-    revocation.writes.push_back({GetTombstoneKey(key), ShortPinFormat::Encode({"", expiry_time})});
+  for (const std::string& key : pin_keys) revocation.writes.push_back(CreateTombstoneWrite(key, expiry_time));
   const auto finish = [=, this, callback = std::move(callback)](bool has_tombstone,
                                                                 const Result<MetadataResponse>& response) {
     on_change_({revocation, expiry_time, has_tombstone});
