@@ -27,7 +27,7 @@ Chromium skips some and stalls; joining them changes the target duration.
 
 **Cost.** Each playback file costs a listing of the next segments. A live player that has fetched a file before its late speech was saved
 misses that speech. Around late audio, playback reads more segments, and
-encodes the packets in which voices overlap. A node of 0.2.0 plays no late track, and as a replica drops the index bit that announces one.
+encodes the packets in which voices overlap. A node of 0.2.0 plays no late track.
 
 **Tests.** `RecordingAudioTest`, `LateAudioTest`, `PlaybackTest.AddsLateSpeechToTheMixOfItsTime`,
 `WriterBufferTest.KeepsLateAudioThatArrivedJustBeforeTheCrash` and `still_picture_during_audio_backlog.toml`.

@@ -12,6 +12,9 @@ namespace ronde {
 namespace {
 
 constexpr uint8_t kFormatVersion = 1;
+// A segment with earlier audio is padded with zeros to a multiple of this size. A replica of 0.2.0 preserves
+// that marker, and would drop a new field of SegmentInfo.
+constexpr size_t kEarlierAudioAlignment = 4096;
 
 struct SegmentBody {
   uint8_t version = kFormatVersion;
@@ -23,6 +26,8 @@ struct SegmentBody {
 using SegmentLayout = FixedLayout<Fields<SegmentBody, 2>, Fields<SegmentTrack, 3>, Fields<SegmentSample, 3>>;
 
 }  // namespace
+
+bool SegmentInfo::MayHaveEarlierAudio() const { return size % kEarlierAudioAlignment == 0; }
 
 bool Segment::IsIntact() const { return data.size() == info.size && ComputeHash(data) == info.checksum; }
 
@@ -48,13 +53,14 @@ Segment EncodeSegment(std::span<const FramePointer> frames, CaptureTime end_time
   for (const FramePointer& frame : frames)
     video.AddSample(frame->position.capture_time, frame->payload, frame->is_keyframe);
   Bytes data = SegmentLayout::Serialize(body);
+  if (has_earlier_audio)
+    data.resize((data.size() + kEarlierAudioAlignment - 1) / kEarlierAudioAlignment * kEarlierAudioAlignment);
   const SegmentInfo info{.size = static_cast<uint32_t>(data.size()),
                          .start_time = video.samples.front().time,
                          .end_time = end_time,
                          .frame_count = static_cast<uint32_t>(frames.size()),
                          .checksum = ComputeHash(data),
-                         .video_checksum = ComputeHash(video.payloads),
-                         .has_earlier_audio = has_earlier_audio};
+                         .video_checksum = ComputeHash(video.payloads)};
   return {info, std::move(data)};
 }
 

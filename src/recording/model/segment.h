@@ -22,12 +22,12 @@ struct SegmentInfo {
   bool is_from_predecessor = false;
   // With `is_from_predecessor`, the number of ledgers between that writer's and this one.
   uint8_t skipped_ledger_count = 0;
-  // It has late audio that belongs to earlier segments.
-  bool has_earlier_audio = false;
 
+  // True if it has late audio that belongs to earlier segments, and for one other segment in 4,096.
+  bool MayHaveEarlierAudio() const;
   bool operator==(const SegmentInfo&) const = default;
   RONDE_SERIALIZE(index, file_offset, size, start_time, end_time, frame_count, follows_dropped_frames,
-                  checksum, video_checksum, is_from_predecessor, skipped_ledger_count, has_earlier_audio)
+                  checksum, video_checksum, is_from_predecessor, skipped_ledger_count)
 };
 
 struct Segment {

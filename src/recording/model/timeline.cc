@@ -47,9 +47,10 @@ class TimelineBuilder {
         if (info.follows_dropped_frames) BeginGap(GapReason::kNotSaved, open_time);
         EndGap(info.start_time + *segment_offset);
         end_time_ = info.end_time + *segment_offset;
-        timeline_.segments.push_back(
-            {number * kMaxLedgerSegments + index, writer.epoch, info.start_time + *segment_offset, *end_time_,
-             *segment_offset, info.frame_count, info.video_checksum, fragment.nodes, info.has_earlier_audio});
+        timeline_.segments.push_back({number * kMaxLedgerSegments + index, writer.epoch,
+                                      info.start_time + *segment_offset, *end_time_, *segment_offset,
+                                      info.frame_count, info.video_checksum, fragment.nodes,
+                                      info.MayHaveEarlierAudio()});
         if (info.is_from_predecessor) BeginGap(GapReason::kWriterFailed, open_time);
       }
     }

@@ -67,7 +67,7 @@ void WriteMp4File(const std::vector<Segment>& segments, const std::string& path)
                                  .start_time = segment.info.start_time,
                                  .end_time = segment.info.end_time,
                                  .frame_count = segment.info.frame_count,
-                                 .has_earlier_audio = segment.info.has_earlier_audio});
+                                 .has_earlier_audio = segment.info.MayHaveEarlierAudio()});
   std::ofstream file(path);
   file << AsText(CreateInitializationSegment());
   std::map<uint64_t, Segment> indexed_segments;
@@ -153,6 +153,18 @@ TEST(PlaybackTest, AddsLateSpeechToTheMixOfItsTime) {
   std::vector<Segment> segments;
   for (assembler.FlushSegment(); assembler.GetOldestSegment(); assembler.RemoveOldestSegment())
     segments.push_back(*assembler.GetOldestSegment());
+  // A replica of 0.2.0 stores only these fields.
+  for (auto& [info, data] : segments)
+    info = {info.index,
+            info.file_offset,
+            info.size,
+            info.start_time,
+            info.end_time,
+            info.frame_count,
+            info.follows_dropped_frames,
+            info.checksum,
+            info.video_checksum,
+            info.is_from_predecessor};
   const TemporaryDirectory directory;
   const std::string path = directory.GetPath() / "call.mp4";
   WriteMp4File(segments, path);

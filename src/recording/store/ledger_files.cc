@@ -16,12 +16,9 @@ constexpr std::string_view kIndexExtension = ".index";
 // An index entry, at `index * kEntrySize`. It never spans two disk sectors.
 //
 //   | version: 1 | SegmentInfo: 55 | hash of the first 56 bytes, seeded by the file name: 8 |
-//
-// The last field of SegmentInfo, `has_earlier_audio`, is a bit in the byte of `skipped_ledger_count`.
 constexpr size_t kEntrySize = 64;
 constexpr size_t kHashOffset = 56;
 constexpr uint8_t kFormatVersion = 1;
-constexpr uint8_t kEarlierAudioMask = 0x80;
 // In place of the version. The entry then has only zeros and the hash.
 constexpr uint8_t kConfirmationMark = 0xff;
 
@@ -52,7 +49,7 @@ std::optional<LedgerId> ParseFileName(std::string_view file_name) {
   return ledger_id;
 }
 
-using EntryLayout = FixedLayout<Fields<SegmentInfo, 12>>;
+using EntryLayout = FixedLayout<Fields<SegmentInfo, 11>>;
 
 uint64_t ComputeEntryHash(ByteView entry, std::string_view file_name) {
   return ComputeHash(entry.first(kHashOffset), ComputeHash(AsBytes(file_name)));
@@ -61,9 +58,8 @@ uint64_t ComputeEntryHash(ByteView entry, std::string_view file_name) {
 Bytes EncodeEntry(const SegmentInfo& info, std::string_view file_name) {
   Bytes entry{kFormatVersion};
   EntryLayout::AppendSerialized(entry, info);
-  entry.pop_back();
-  RONDE_CHECK(entry.size() == kHashOffset);
-  if (info.has_earlier_audio) entry.back() |= kEarlierAudioMask;
+  RONDE_CHECK(entry.size() <= kHashOffset);
+  entry.resize(kHashOffset);
   AppendBigEndian(entry, ComputeEntryHash(entry, file_name));
   return entry;
 }
@@ -80,11 +76,7 @@ std::optional<SegmentInfo> DecodeEntry(ByteView entry, std::string_view file_nam
       LoadBigEndian<uint64_t>(entry.data() + kHashOffset) != ComputeEntryHash(entry, file_name)) {
     return std::nullopt;
   }
-  Bytes fields(entry.begin() + 1, entry.begin() + kHashOffset);
-  const bool has_earlier_audio = (fields.back() & kEarlierAudioMask) != 0;
-  fields.back() &= kEarlierAudioMask - 1;
-  fields.push_back(has_earlier_audio ? 1 : 0);
-  return *EntryLayout::Deserialize<SegmentInfo>(fields);
+  return *EntryLayout::Deserialize<SegmentInfo>(entry.subspan(1));
 }
 
 }  // namespace
