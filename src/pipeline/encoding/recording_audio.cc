@@ -9,6 +9,9 @@ constexpr TimeDelta kBurstTimeout = 200ms;
 constexpr TimeDelta kMinBurstProgress = 10ms;
 // A smaller fall of the transit time may be jitter.
 constexpr TimeDelta kMinCatchUpDuration = 160ms;
+// An inconclusive burst waits this long for more packets, as after a retransmission timeout. It holds at most
+// kMinCatchUpDuration of audio.
+constexpr TimeDelta kInconclusiveBurstTimeout = 2s;
 // A speaker's transit time is kept for this long after its last packet.
 constexpr TimeDelta kSpeakerLifetime = 10min;
 // Audio beyond a writer's last frame is played with its successor's first segment, which is longer.
@@ -22,6 +25,11 @@ Timestamp GetArrivalTime(const Frame& packet, TimeDelta transit_time) {
 
 bool RecordingAudio::Speaker::IsCatchingUp() const {
   return transit_time && burst->first_transit_time - burst->min_transit_time >= kMinCatchUpDuration;
+}
+
+bool RecordingAudio::Speaker::IsBurstInconclusive() const {
+  return transit_time && !IsCatchingUp() &&
+         std::ssize(burst->packets) * kAudioPacketDuration <= kMinCatchUpDuration;
 }
 
 RecordingAudio::RecordingAudio(const RenditionEnvironment& environment, RenditionOutput& output,
@@ -102,11 +110,15 @@ void RecordingAudio::AddPacket(const FramePointer& packet) {
 
 void RecordingAudio::ExtendBurst(Speaker& speaker, const FramePointer& packet, TimeDelta transit_time) {
   const Timestamp now = scheduler_.GetNow();
-  if (!speaker.burst) speaker.burst = {{}, transit_time, transit_time, transit_time, now + kBurstTimeout};
+  if (!speaker.burst)
+    speaker.burst = {{}, transit_time, transit_time, transit_time, now, now + kBurstTimeout};
   Burst& burst = *speaker.burst;
+  const bool follows_second_stall =
+      speaker.IsBurstInconclusive() &&
+      (now >= burst.deadline || transit_time - burst.progress_transit_time >= kMinCatchUpDuration);
   burst.packets.push_back(packet);
   burst.min_transit_time = std::min(burst.min_transit_time, transit_time);
-  if (burst.progress_transit_time - transit_time >= kMinBurstProgress) {
+  if (follows_second_stall || burst.progress_transit_time - transit_time >= kMinBurstProgress) {
     burst.progress_transit_time = transit_time;
     burst.deadline = now + kBurstTimeout;
   }
@@ -131,10 +143,13 @@ void RecordingAudio::EndBurst(Speaker& speaker) {
 void RecordingAudio::EndBursts(Timestamp time) {
   for (auto& [participant_id, speaker] : speakers_) {
     if (!speaker.burst) continue;
-    if (speaker.burst->deadline <= time) {
+    Timestamp deadline = speaker.burst->deadline;
+    if (speaker.IsBurstInconclusive())
+      deadline = std::max(deadline, speaker.burst->start_time + kInconclusiveBurstTimeout);
+    if (deadline <= time) {
       EndBurst(speaker);
     } else {
-      burst_timer_.StartNoLaterThan(speaker.burst->deadline);
+      burst_timer_.StartNoLaterThan(deadline);
     }
   }
 }

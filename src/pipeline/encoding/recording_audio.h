@@ -40,6 +40,7 @@ class RecordingAudio {
     TimeDelta min_transit_time{};
     // The value of `min_transit_time` that last extended `deadline`.
     TimeDelta progress_transit_time{};
+    Timestamp start_time;
     Timestamp deadline;
   };
   struct Speaker {
@@ -52,6 +53,8 @@ class RecordingAudio {
 
     // False for a lasting step of the transit time, as from an RTP clock that has paused.
     bool IsCatchingUp() const;
+    // True if the burst has too few packets to distinguish such a step from a stall.
+    bool IsBurstInconclusive() const;
   };
 
   void AddPacket(const FramePointer& packet);

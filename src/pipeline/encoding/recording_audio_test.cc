@@ -129,6 +129,29 @@ TEST_F(RecordingAudioTest, WritesStalledSpeechAtItsOwnTimeWhileItCatchesUpSlowly
   EXPECT_THAT(MeasureOffsetsMs(), testing::Each(testing::Le(25)));
 }
 
+TEST_F(RecordingAudioTest, WritesSpeechAtItsOwnTimeAfterAStallThatEndsInTwoSteps) {
+  TimeDelta time = 1s;
+  for (const TimeDelta first_duration : {20ms, 80ms, 160ms, 180ms}) {
+    for (const TimeDelta step_interval : {190ms, 300ms, 1500ms}) {
+      ScheduleSpeech(time, time + 1s);
+      ScheduleSpeech(time + 1s, time + 1s + first_duration, 20ms, time + 4s);
+      ScheduleSpeech(time + 1s + first_duration, time + 6s, 20ms, time + 4s + step_interval);
+      time += 7s;
+    }
+  }
+  RunFor(time);
+  EXPECT_THAT(MeasureOffsetsMs(), testing::Each(testing::Le(25)));
+}
+
+TEST_F(RecordingAudioTest, KeepsTheTimeOfShortSpeechAfterPausedRtpClock) {
+  ScheduleSpeech(1s, 2s);
+  capture_origin -= 3s;
+  ScheduleSpeech(5s, 5080ms);
+  ScheduleSpeech(5500ms, 5520ms);
+  RunFor(8s);
+  EXPECT_THAT(MeasureOffsetsMs(), testing::Each(testing::Le(25)));
+}
+
 TEST_F(RecordingAudioTest, DoesNotTakePausedRtpClockForStall) {
   ScheduleSpeech(1s, 2s);
   capture_origin -= 3s;
