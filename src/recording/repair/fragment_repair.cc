@@ -113,9 +113,25 @@ bool FragmentRepair::HasCopy(NodeId node_id, uint32_t index) const {
   return listing != listings_.end() && listing->second.contains(index);
 }
 
+Task<std::vector<NodeIdentity>> FragmentRepair::FindTargets(uint32_t index) {
+  const bool replaces_copy = std::ranges::any_of(fragment_.nodes, [&](NodeId node_id) {
+    return HasCopy(node_id, index) && std::ranges::count(replicas_, node_id, &NodeIdentity::id) == 0;
+  });
+  const ReadSegmentRequest request{.ledger_id = ledger_id_, .index = index, .should_omit_data = true};
+  std::vector<NodeIdentity> targets;
+  for (const NodeIdentity& replica : replicas_) {
+    bool has_copy = HasCopy(replica.id, index);
+    if (has_copy && replaces_copy) {
+      const Result<Segment> segment = co_await context_.CallNode(replica.id, request, kStoreTimeout);
+      has_copy = segment.IsOk();
+    }
+    if (!has_copy) targets.push_back(replica);
+  }
+  co_return targets;
+}
+
 Task<Result<FragmentRepair::Outcome>> FragmentRepair::RestoreSegment(uint32_t index) {
-  std::vector<NodeIdentity> targets = replicas_;
-  std::erase_if(targets, [&](const NodeIdentity& replica) { return HasCopy(replica.id, index); });
+  const std::vector<NodeIdentity> targets = co_await FindTargets(index);
   if (targets.empty()) co_return Outcome::kRestored;
   std::ranges::sort(sources_, {}, [&](NodeId node_id) {
     return std::tuple(!HasCopy(node_id, index), node_id != context_.GetSelfId(), node_id);

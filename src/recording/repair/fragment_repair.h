@@ -41,6 +41,9 @@ class FragmentRepair {
   enum class Outcome : uint8_t { kRestored, kLost, kUnreachable };
 
   bool HasCopy(NodeId node_id, uint32_t index) const;
+  // Returns the replicas that need a copy of the segment. If the move makes another node's copy surplus, a
+  // listed copy counts only after its node has read it.
+  Task<std::vector<NodeIdentity>> FindTargets(uint32_t index);
   // Returns an error if a replica did not store the segment.
   Task<Result<Outcome>> RestoreSegment(uint32_t index);
   Task<Status> MoveRange(uint32_t begin_index, uint32_t end_index);

@@ -98,6 +98,28 @@ TEST_F(ZoneRebalancingTest, KeepsHealthyCopiesUntilZoneAndMetadataStoreAcceptWri
   ExpectZoneCount(3);
 }
 
+TEST_F(ZoneRebalancingTest, RemovesNoIntactCopyInFavorOfACorruptOne) {
+  KillZone(2);
+  // Puts the move between two passes of the scrub.
+  world.RunFor(1500ms);
+  RecordTwoLedgers();
+  StopRecording();
+  RestartZone(2);
+  // The second ledger moves right after the first, before the scrub reads it again.
+  const uint64_t copy_count = cluster.GetCounter("recording_copies_repaired");
+  ASSERT_TRUE(
+      world.RunUntil([&] { return cluster.GetCounter("recording_copies_repaired") > copy_count; }, 130s));
+  const std::vector<NodeId> replicas = saved_segments.back().replicas;
+  const auto get_zone = [](NodeId node_id) { return ToInteger(node_id) % 3; };
+  for (const NodeId node_id : replicas) {
+    if (std::ranges::count(replicas, get_zone(node_id), get_zone) == 1)
+      cluster.GetDisk(ToInteger(node_id)).CorruptByte(id + ".1.2.segments", 100);
+  }
+  world.RunFor(1s);
+  ASSERT_NE(cluster.GetTimeline(0, id).segments.back().replicas, replicas);
+  cluster.ExpectThreeCopies(0, id);
+}
+
 TEST_F(ZoneRebalancingTest, FinishesSlowMoveThatAPowerLossInterrupts) {
   KillZone(2);
   RecordTwoLedgers();
