@@ -56,6 +56,14 @@ class RecordedMeetingTest : public ApiTest {
   static void SetRecording(ScriptedParticipant& participant, bool is_enabled) {
     participant.SendMessage(fmt::format(R"({{"type": "recording", "enabled": {}}})", is_enabled));
   }
+  // Does not wait for the response.
+  void SendEndRequest(int node_index) {
+    client_host_.SendHttpRequest(
+        cluster_.GetEndpoints().http_addresses.at(node_index),
+        {"POST", "/v1/calls/call/end", "Bearer " + cluster_.GetEndpoints().keys.api_key}, 20s,
+        [](const auto&) {});
+    world_.RunFor(150ms);
+  }
   size_t CountActiveRecordings() { return GetMetadata().ReadRange({"active-recordings/", true}).size(); }
   bool IsToldOfRecording(const ScriptedParticipant& participant) {
     return participant.FindLastMessage("call").at("recording").as_bool();
@@ -228,6 +236,74 @@ TEST_F(RecordedMeetingTest, StartOfLeavingParticipantDoesNotWaitForNextMeeting) 
   world_.RunFor(20s);
   EXPECT_EQ(CountActiveRecordings(), 0);
   EXPECT_FALSE(IsToldOfRecording(Join("stranger", edge_index_)));
+}
+
+TEST_F(RecordedMeetingTest, StartOfParticipantRecordsMeetingThatFollowsLostMeeting) {
+  ScriptedParticipant& alice = Join("alice", edge_index_);
+  StartRecording();
+  world_.RunFor(5s);
+  alice.CloseConnection();
+  world_.RunFor(7s);
+  Join("bob", edge_index_);
+  ScriptedParticipant& host = JoinAsHost();
+  ASSERT_FALSE(IsToldOfRecording(host));
+  SetRecording(host, true);
+  world_.RunFor(5s);
+  EXPECT_TRUE(IsToldOfRecording(host));
+}
+
+TEST_F(RecordedMeetingTest, StartOfParticipantHasNoEffectBetweenEndAndEviction) {
+  ScriptedParticipant& host = JoinAsHost();
+  host.Connect(controller_index_);
+  world_.RunFor(3s);
+  // The edge reads the start after the end is stored, and before its notice.
+  cluster_.SetNodePaused(controller_index_, true);
+  SetRecording(host, true);
+  world_.RunFor(100ms);
+  SendEndRequest(edge_index_);
+  cluster_.SetNodePaused(controller_index_, false);
+  world_.RunFor(2s);
+  EXPECT_EQ(CountActiveRecordings(), 0);
+}
+
+// A recorded call whose writer's node is paused, so that a stop waits for the last frames.
+class PausedWriterTest : public RecordedMeetingTest {
+ protected:
+  void SetUp() override {
+    Join("alice", edge_index_);
+    const std::string path = StartRecording();
+    world_.RunFor(5s);
+    writer_index_ = GetField(path, "writer_node").to_number<int>();
+    ASSERT_NE(writer_index_, controller_index_);
+    api_node_index_ = edge_index_ = controller_index_;
+    host_ = &JoinAsHost();
+    cluster_.SetNodePaused(writer_index_, true);
+  }
+  void ResumeWriter() {
+    cluster_.SetNodePaused(writer_index_, false);
+    world_.RunFor(2s);
+  }
+
+  int writer_index_ = 0;
+  ScriptedParticipant* host_ = nullptr;
+};
+
+TEST_F(PausedWriterTest, StartThatFollowsStopHasNoEffectAfterEnd) {
+  SetRecording(*host_, false);
+  SetRecording(*host_, true);
+  world_.RunFor(150ms);
+  SendEndRequest(controller_index_);
+  ResumeWriter();
+  EXPECT_EQ(CountActiveRecordings(), 0);
+}
+
+TEST_F(PausedWriterTest, RepeatedStopDoesNotStopLaterRecording) {
+  SetRecording(*host_, false);
+  SetRecording(*host_, false);
+  world_.RunFor(150ms);
+  const std::string path = StartRecording();
+  ResumeWriter();
+  EXPECT_EQ(GetField(path, "state"), "recording");
 }
 
 TEST_F(RecordedMeetingTest, LastRequestOfParticipantDecides) {

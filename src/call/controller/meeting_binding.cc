@@ -79,8 +79,9 @@ void MeetingBinding::Update(const RecordingRecord* record, MeetingTracker& track
   // A participant's start is bound at once, and can be stored after the last leave.
   if (!is_in_progress_ && !pending_stop_ && record != nullptr && record->meeting_time == record->start_time &&
       !record->video_start_time) {
-    const MeetingTracker::Interval* interval = tracker.FindFirstMeeting(record->start_time - kRejoinTimeout);
-    if (interval != nullptr && interval->end && interval->first_join_time <= record->start_time)
+    const MeetingTracker::Interval* interval = tracker.FindLastMeeting(record->start_time);
+    if (interval != nullptr && interval->end &&
+        interval->end->empty_time >= record->start_time - kRejoinTimeout)
       SetMeetingEnd(*interval);
   }
   if (!tracker.IsOccupied()) return;

@@ -142,4 +142,10 @@ const MeetingTracker::Interval* MeetingTracker::FindFirstMeeting(WallTime time) 
   return meeting_ && (!interval_.end || interval_.end->empty_time >= time) ? &interval_ : nullptr;
 }
 
+const MeetingTracker::Interval* MeetingTracker::FindLastMeeting(WallTime time) const {
+  if (meeting_ && interval_.first_join_time <= time) return &interval_;
+  const auto next = past_intervals_.upper_bound(time);
+  return next != past_intervals_.begin() ? &std::prev(next)->second : nullptr;
+}
+
 }  // namespace ronde

@@ -54,6 +54,8 @@ class MeetingTracker {
   int GetMeetingNumber() const { return meeting_number_; }
   // Returns the first meeting that had not ended before `time`, or null.
   const Interval* FindFirstMeeting(WallTime time) const;
+  // Returns the last meeting that had begun at `time`, or null.
+  const Interval* FindLastMeeting(WallTime time) const;
   WallTime GetLastOccupiedTime() const { return last_occupied_time_; }
   WallTime GetLastPresenceTime() const { return last_presence_time_; }
 

@@ -17,33 +17,34 @@ void RecordingRequestQueue::AddRequest(const SetRecordingRequest& request, Respo
               fmt::format("call_id={} has {} pending recording requests", request.call_id, queue.size())});
   }
   queue.emplace_back(request, std::move(responder));
-  if (queue.size() == 1) ExecuteRequest(request);
+  if (queue.size() == 1) ExecuteFirstRequest(request.call_id, /*has_waited_for_stop=*/false);
 }
 
-void RecordingRequestQueue::ExecuteRequest(const SetRecordingRequest& request) {
-  const Responder finish_request = guard_.Bind(
-      [this, call_id = request.call_id](const Status& status) { FinishRequest(call_id, status); });
+void RecordingRequestQueue::ExecuteFirstRequest(const CallId& call_id, bool has_waited_for_stop) {
+  const auto [request, responder] = queues_.at(call_id).front();
+  const std::function<void()> remove_once =
+      guard_.Bind([this, call_id, is_removed = std::make_shared<bool>(false)] {
+        if (!std::exchange(*is_removed, true)) RemoveFirstRequest(call_id);
+      });
+  const Responder finish_request = guard_.Bind([remove_once, responder = responder](const Status& status) {
+    remove_once();
+    responder(status);
+  });
   if (!request.is_enabled)
-    return recording_service_.StopCallRecording(request.call_id, StopReason::kRequested, finish_request);
-  recording_service_.ExecuteStartRequest({request.call_id, request.time, /*is_from_participant=*/true},
-                                         [finish_request](const Result<RecordingSummary>& summary) {
-                                           finish_request(summary ? Status(kOk) : summary.GetError());
-                                         });
+    return recording_service_.StopCallRecording(call_id, StopReason::kRequested, finish_request, remove_once);
+  recording_service_.ExecuteStartRequest(
+      {call_id, request.time, /*is_from_participant=*/true, request.join_time, has_waited_for_stop},
+      [finish_request](const Result<RecordingSummary>& summary) {
+        finish_request(summary ? Status(kOk) : summary.GetError());
+      });
 }
 
-void RecordingRequestQueue::FinishRequest(const CallId& call_id, const Status& status) {
+void RecordingRequestQueue::RemoveFirstRequest(const CallId& call_id) {
   auto& queue = queues_.at(call_id);
-  const auto [request, responder] = std::move(queue.front());
+  const bool is_stop = !queue.front().first.is_enabled;
   queue.pop_front();
-  if (queue.empty()) {
-    queues_.erase(call_id);
-  } else {
-    SetRecordingRequest next_request = queue.front().first;
-    // A stop is dated by its execution, and must not cancel a start that has waited for it.
-    if (!request.is_enabled) next_request.time.reset();
-    ExecuteRequest(next_request);
-  }
-  responder(status);
+  if (!queue.empty()) return ExecuteFirstRequest(call_id, is_stop);
+  queues_.erase(call_id);
 }
 
 }  // namespace ronde

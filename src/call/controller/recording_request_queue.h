@@ -9,6 +9,7 @@
 namespace ronde {
 
 // Executes the participants' starts and stops of each call's recording one at a time, in order of arrival.
+// A stop leaves the queue when it is stored, and is answered when the last frames are saved.
 class RecordingRequestQueue {
  public:
   using Responder = std::function<void(Status)>;
@@ -20,8 +21,8 @@ class RecordingRequestQueue {
   void AddRequest(const SetRecordingRequest& request, Responder responder);
 
  private:
-  void ExecuteRequest(const SetRecordingRequest& request);
-  void FinishRequest(const CallId& call_id, const Status& status);
+  void ExecuteFirstRequest(const CallId& call_id, bool has_waited_for_stop);
+  void RemoveFirstRequest(const CallId& call_id);
 
   RecordingService& recording_service_;
   // The first request of each queue is being executed.

@@ -59,10 +59,15 @@ RecordingSupervisors::RecordingSupervisors(const ControllerContext& context,
   const auto send_change = [fetch_meeting_status](const RecordingChange& change) {
     fetch_meeting_status(change, [](const Result<MeetingStatus>&) {});
   };
-  const auto read_end_time = [&settings_store](const CallId& call_id,
-                                               RecordingService::Callback<std::optional<WallTime>> callback) {
+  const auto read_end_time = [&settings_store, &scheduler = context_.scheduler](
+                                 const CallId& call_id, std::optional<WallTime> join_time,
+                                 RecordingService::Callback<std::optional<WallTime>> callback) {
     settings_store.ReadSettings(
-        call_id, [callback = std::move(callback)](const Result<CallSettings>& settings) {
+        call_id, [join_time, now = scheduler.GetWallTime(),
+                  callback = std::move(callback)](const Result<CallSettings>& settings) {
+          if (settings && join_time &&
+              settings->FindEviction({.join_time = *join_time}, now) == DepartureReason::kCallEnded)
+            return callback(Error{ErrorCode::kConflict, "the end of the call has cancelled this start"});
           settings ? callback(settings->GetLastEndTime()) : callback(settings.GetError());
         });
   };

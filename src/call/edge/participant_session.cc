@@ -201,7 +201,8 @@ void ParticipantSession::PublishData(DataMessage message,
 }
 
 void ParticipantSession::SetRecording(bool is_enabled, const std::function<void(const Status&)>& callback) {
-  const SetRecordingRequest request{call_.GetCallId(), is_enabled, context_.scheduler.GetWallTime()};
+  const SetRecordingRequest request{call_.GetCallId(), is_enabled, context_.scheduler.GetWallTime(),
+                                    participant_.join_time};
   RunWhenAdmitted([this, request, callback](const Status& access) {
     if (!access) return callback(access);
     context_.messenger.Call(call_.GetControllerLink().GetControllerId(), request, kRecordingTimeout,

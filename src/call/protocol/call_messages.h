@@ -116,8 +116,10 @@ struct SetRecordingRequest {
   bool is_enabled = false;
   // When the edge received it. Absent in release 0.2.0.
   std::optional<WallTime> time;
+  // Of the sender. Absent in release 0.2.0.
+  std::optional<WallTime> join_time;
 
-  RONDE_SERIALIZE(call_id, is_enabled, time)
+  RONDE_SERIALIZE(call_id, is_enabled, time, join_time)
 };
 
 struct RosterPage {

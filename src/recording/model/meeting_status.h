@@ -20,8 +20,11 @@ struct MeetingStatus {
 // What a start request asks about its call. Either function may be null.
 struct MeetingQueries {
   std::function<void(const RecordingChange&, std::function<void(Result<MeetingStatus>)>)> fetch_status;
-  // Of the last stored request to end the call.
-  std::function<void(const CallId&, std::function<void(Result<std::optional<WallTime>>)>)> read_call_end_time;
+  // Of the last stored request to end the call. Fails with kConflict if an end evicts a participant of
+  // `join_time`.
+  std::function<void(const CallId&, std::optional<WallTime> join_time,
+                     std::function<void(Result<std::optional<WallTime>>)>)>
+      read_call_end_time;
 };
 
 }  // namespace ronde

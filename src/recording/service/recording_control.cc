@@ -32,7 +32,7 @@ Task<Status> WaitForWriters(RecordingContext& context, RecordingRecord record, T
 }  // namespace
 
 Task<Result<RecordingSummary>> StopRecording(RecordingContext& context, RecordingId recording_id,
-                                             StopReason reason) {
+                                             StopReason reason, std::function<void()> on_stored) {
   const RecordingCatalog::Mutation set_stop_time =
       [&, now = context.scheduler.GetWallTime()](RecordingRecord& record) -> Result<Change> {
     if (record.deletion_time) return CreateNotFoundError(recording_id);
@@ -42,6 +42,7 @@ Task<Result<RecordingSummary>> StopRecording(RecordingContext& context, Recordin
   if (!stored) co_return stored.GetError();
   // The stop may be that of an earlier request, which failed before it sent the copies.
   SendRecordCopies(context, *stored);
+  if (on_stored) on_stored();
 
   RecordingRecord& record = stored->record;
   const Timestamp deadline = context.scheduler.GetNow() + kStopTimeout;
@@ -57,12 +58,13 @@ Task<Result<RecordingSummary>> StopRecording(RecordingContext& context, Recordin
   co_return CreateSummary(recording_id, record, context.membership.GetLiveNodes());
 }
 
-Task<Status> StopCallRecording(RecordingContext& context, CallId call_id, StopReason reason) {
+Task<Status> StopCallRecording(RecordingContext& context, CallId call_id, StopReason reason,
+                               std::function<void()> on_stored) {
   const Result<ActiveRecording> active =
       co_await context.catalog.FindActiveRecording(call_id, FenceAccess::kWrite);
   if (!active) co_return active.GetError();
   if (!active->id) co_return kOk;
-  const Result<RecordingSummary> summary = co_await StopRecording(context, *active->id, reason);
+  const Result<RecordingSummary> summary = co_await StopRecording(context, *active->id, reason, on_stored);
   if (!summary) co_return summary.GetError();
   co_return kOk;
 }

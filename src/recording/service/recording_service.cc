@@ -129,9 +129,10 @@ void RecordingService::StopRecording(const RecordingId& recording_id, Callback<R
 }
 
 void RecordingService::StopCallRecording(const CallId& call_id, StopReason reason,
-                                         Callback<std::monostate> callback) {
-  components_->tasks.AddTask(ronde::StopCallRecording(components_->context, call_id, reason),
-                             std::move(callback));
+                                         Callback<std::monostate> callback, std::function<void()> on_stored) {
+  components_->tasks.AddTask(
+      ronde::StopCallRecording(components_->context, call_id, reason, std::move(on_stored)),
+      std::move(callback));
 }
 
 void RecordingService::DeleteRecording(const RecordingId& recording_id, Callback<std::monostate> callback) {

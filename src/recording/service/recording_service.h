@@ -83,8 +83,10 @@ class RecordingService {
   // Returns once the last frames are saved and every ledger is closed, also if the writer has failed. If
   // that takes longer than 10 s, the state is kStopping and the replicas complete it later. Idempotent.
   void StopRecording(const RecordingId& recording_id, Callback<RecordingSummary> callback);
-  // The same for the call's active recording, if it has one.
-  void StopCallRecording(const CallId& call_id, StopReason reason, Callback<std::monostate> callback);
+  // The same for the call's active recording, if it has one. `on_stored` runs if a stop is stored, before the
+  // wait for the last frames.
+  void StopCallRecording(const CallId& call_id, StopReason reason, Callback<std::monostate> callback,
+                         std::function<void()> on_stored = {});
   // Deletes a recording that is no longer active. Replicas that are down delete their copy on return.
   void DeleteRecording(const RecordingId& recording_id, Callback<std::monostate> callback);
 

@@ -53,10 +53,12 @@ Task<Result<std::optional<StoredRecording>>> RepeatStart(RecordingContext& conte
   co_return std::optional(*stored);
 }
 
-Task<Result<std::optional<WallTime>>> ReadCallEndTime(MeetingQueries queries, CallId call_id) {
+Task<Result<std::optional<WallTime>>> ReadCallEndTime(MeetingQueries queries, StartRequest request) {
   if (!queries.read_call_end_time) co_return std::optional<WallTime>();
   Channel<Result<std::optional<WallTime>>> results;
-  queries.read_call_end_time(call_id, results.CreateCallback());
+  // An edge of release 0.2.0 sends no `join_time`, and `time` is its upper bound.
+  if (request.is_from_participant && !request.join_time) request.join_time = request.time;
+  queries.read_call_end_time(request.call_id, request.join_time, results.CreateCallback());
   co_return co_await results.Receive();
 }
 
@@ -82,8 +84,8 @@ Status CheckForLaterStop(const StartRequest& request, const LatestStops& initial
   bool have_all_markers_changed = true;
   for (size_t index = 0; index < current.markers.size(); ++index) {
     const StopMarker& marker = current.markers[index];
-    const bool has_changed =
-        marker.revision != initial.markers[index].revision || is_after_request(marker.time);
+    const bool has_changed = marker.revision != initial.markers[index].revision ||
+                             (!request.has_waited_for_stop && is_after_request(marker.time));
     has_stopped |= has_changed && marker.call_id == request.call_id;
     have_all_markers_changed &= has_changed;
   }
@@ -115,11 +117,12 @@ Task<Result<StoredRecording>> StartRecording(RecordingContext& context, MeetingQ
   std::optional<LatestStops> initial_stops;
   for (Backoff backoff(kRetryPolicy); context.scheduler.GetNow() < deadline;) {
     WallTime now = context.scheduler.GetWallTime();
-    const Task<Result<std::optional<WallTime>>> end_time_read = ReadCallEndTime(queries, call_id);
+    const Task<Result<std::optional<WallTime>>> end_time_read = ReadCallEndTime(queries, request);
     const Result<ActiveRecording> active =
         co_await context.catalog.FindActiveRecording(call_id, FenceAccess::kRead);
     if (!active) co_return active.GetError();
     const Result<std::optional<WallTime>> end_time = co_await end_time_read;
+    if (!end_time && end_time.GetError().code == ErrorCode::kConflict) co_return end_time.GetError();
     if (!initial_stops) initial_stops = {active->stop_markers, end_time ? *end_time : request.time};
     if (end_time && active->id) {
       const RecordingChange change{call_id, active->id, active->revision};

@@ -11,6 +11,10 @@ struct StartRequest {
   std::optional<WallTime> time;
   // A participant's start never waits for a later meeting.
   bool is_from_participant = false;
+  // Of that participant. The start fails if an end evicts it.
+  std::optional<WallTime> join_time;
+  // The request has waited for an earlier stop, whose markers are therefore dated after `time`.
+  bool has_waited_for_stop = false;
 };
 
 // See `RecordingService::StartRecording`.
