@@ -10,6 +10,6 @@ Found by a model tester; a regression of [1.6](known_1_6_lost_webhook_events.md)
 
 **Cost.** Until those nodes restart, such a call's events are only in memory, as in 0.2.0.
 
-**Not covered (from reading).** A node of 0.2.0 that joins the call's first seven nodes after the log was committed, and then ends the call while a holder is down.
+**Open.** A node of 0.2.0 that joins the call's first seven nodes after the log was committed, and then ends the call while a holder is down. The second `WebhookUpgradeTest` is expected to fail; no fix was tried.
 
-**Test.** `WebhookServiceTest.RestartedNodeEndsNoStayThatThePreviousReleaseMayHaveContinued` fails without the fix. The tester's case holds.
+**Test.** `WebhookUpgradeTest.RestartedNodeEndsNoStayThatThePreviousReleaseMayHaveContinued` fails without the fix. The tester's case holds.

@@ -6,6 +6,6 @@ Found by a model tester; a regression of CORE-38 and CLIENT-16. A call was ended
 
 **Fix.** The merge keeps the first creation after the last end, and the time of a readmission that the restore had undone. The last end includes `repeated_end_time`; the merge used to undo such an end.
 
-**Cost.** A new removal and readmission that both precede the merge look like a repetition, if the restore had undone a readmission of that identity. Its session since that readmission can then resume.
+**Open.** A new removal and readmission that both precede the merge look like a repetition, if the restore had undone a readmission of that identity. Its session since that readmission can then resume. A fix needs the removal's time, and was not tried. `KnownIssueTest.RemovalAndReadmissionBeforeTheMergeOfARestoreEndTheSession` is expected to fail.
 
 **Tests.** The three `CallSettingsTest.Merge*` fail without the fix. Both of the tester's cases hold.

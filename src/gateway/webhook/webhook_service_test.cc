@@ -6,6 +6,7 @@
 
 #include "cluster/membership/rendezvous_hash.h"
 #include "testing/fake_cluster/fake_cluster.h"
+#include "testing/known_issue.h"
 
 namespace ronde {
 namespace {
@@ -108,30 +109,53 @@ TEST_F(WebhookServiceTest, ReplacementIsDeliveredIfItsEdgeNeverReports) {
   EXPECT_THAT(leave_reasons_, testing::ElementsAre("replaced"));
 }
 
-TEST_F(WebhookServiceTest, RestartedNodeEndsNoStayThatThePreviousReleaseMayHaveContinued) {
-  services_.clear();
-  std::vector<Registration> registrations;
-  for (size_t rank = 1; rank < kNodeCount; ++rank) {
-    Messenger& messenger = *cluster_.GetNode(ranked_ids_[rank]).messenger;
-    registrations.push_back(messenger.RegisterRequestHandler<FetchEventsRequest>(
-        [](const auto&, const auto&, const auto& responder) { responder(std::optional<CallEventState>()); }));
-    registrations.push_back(messenger.RegisterRequestHandler<StoreEventsRequest>(
-        [](const auto&, const auto&, const auto& responder) { responder(kOk); }));
+// The owner has a disk, and its peers are mocks without a copy.
+class WebhookUpgradeTest : public WebhookServiceTest {
+ protected:
+  WebhookUpgradeTest() {
+    RestartOwner();
+    for (size_t rank = 1; rank < kNodeCount; ++rank) {
+      Messenger& messenger = *cluster_.GetNode(ranked_ids_[rank]).messenger;
+      registrations_.push_back(messenger.RegisterRequestHandler<FetchEventsRequest>(
+          [this](const auto&, const auto&, const auto& responder) {
+            const CallEventState empty_page{.is_uncommitted = true, .is_recovered = true};
+            responder(are_peers_upgraded_ ? std::optional(empty_page) : std::nullopt);
+          }));
+      registrations_.push_back(messenger.RegisterRequestHandler<StoreEventsRequest>(
+          [](const auto&, const auto&, const auto& responder) { responder(kOk); }));
+    }
   }
-  simulation::FakeNode& node = cluster_.GetNode(ranked_ids_[0]);
-  ControllerContext context{node.host, *node.messenger, *node.membership, node.counters};
-  context.disk = &node.host.GetDisk();
-  const auto restart_owner = [&] {
+
+  void RestartOwner() {
+    simulation::FakeNode& node = cluster_.GetNode(ranked_ids_[0]);
+    ControllerContext context{node.host, *node.messenger, *node.membership, node.counters};
+    context.disk = &node.host.GetDisk();
     services_.clear();
     services_.emplace_back(context, recording_services_[ToInteger(ranked_ids_[0])], *this, "secret");
-  };
-  restart_owner();
-  services_.front().HandleReport({.call_id = "call", .participants = {CreateParticipant(1)}}, {});
-  world_.RunFor(3s);
-  restart_owner();
-  world_.RunFor(10s);
-  EXPECT_EQ(event_ids_by_type_["participant.joined"].size(), 1);
+    world_.RunFor(10s);
+  }
+  void StartStay() {
+    services_.front().HandleReport({.call_id = "call", .participants = {CreateParticipant(1)}}, {});
+    world_.RunFor(3s);
+    ASSERT_EQ(event_ids_by_type_["participant.joined"].size(), 1);
+  }
+
+  bool are_peers_upgraded_ = false;
+  std::vector<Registration> registrations_;
+};
+
+TEST_F(WebhookUpgradeTest, RestartedNodeEndsNoStayThatThePreviousReleaseMayHaveContinued) {
+  StartStay();
+  RestartOwner();
   EXPECT_THAT(leave_reasons_, testing::IsEmpty());
+}
+
+TEST_F(WebhookUpgradeTest, RestartedNodeEndsNoStayThatALaterPeerOfThePreviousReleaseMayHaveContinued) {
+  are_peers_upgraded_ = true;
+  StartStay();
+  are_peers_upgraded_ = false;
+  RestartOwner();
+  ExpectKnownIssue("FIX-45", leave_reasons_.empty());
 }
 
 TEST_F(WebhookServiceTest, NodeRefusesACopyForItsEarlierIncarnation) {
