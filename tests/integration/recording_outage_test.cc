@@ -1,6 +1,7 @@
 // What a recording saves and reports while etcd or its controller is down.
 
 #include "base/auth/tokens.h"
+#include "testing/known_issue.h"
 #include "tests/integration/api_test_support.h"
 
 namespace ronde::tools {
@@ -165,6 +166,28 @@ TEST_F(ContinuedMeetingTest, GapOutlastsStartThatExecutesOutdatedPendingStop) {
   SetMetadataAvailable(true);
   RequestJson("POST", "/v1/recordings", R"({"call_id": "call"})");
   ExpectGapUntilLeave();
+}
+
+// The restarted node has only the note's first version, and writes it before the other holders write theirs.
+TEST_F(ContinuedMeetingTest, GapOutlastsOutdatedNoteOfRestartedController) {
+  RunMeeting(/*is_first_leave_stored=*/true);
+  cluster_.KillNode(controller_index_);
+  SetMetadataAvailable(true);
+  ASSERT_TRUE(cluster_.RestartNode(controller_index_, EventDisk::kKept));
+  RequestJson("POST", "/v1/recordings", R"({"call_id": "call"})");
+  ExpectGapUntilLeave();
+}
+
+TEST_F(ContinuedMeetingTest, GapOutlastsCrashOfAllHolders) {
+  RunMeeting(/*is_first_leave_stored=*/true);
+  for (int index = 0; index < kNodeCount; ++index) cluster_.KillNode(index);
+  SetMetadataAvailable(true);
+  for (int index = 0; index < kNodeCount; ++index) ASSERT_TRUE(cluster_.RestartNode(index, EventDisk::kKept));
+  world_.RunFor(140s);
+  const json::value recording = RequestJson("GET", path_);
+  ASSERT_EQ(recording.at("health"), "incomplete");
+  const WallTime stop_time(TimeDelta(recording.at("stopped_at_us").as_int64()));
+  ExpectKnownIssue("FIX-64", stop_time > leave_time_ - 3s);
 }
 
 }  // namespace

@@ -13,14 +13,17 @@ constexpr TimeDelta kPollInterval = 500ms;
 // Returns true if it has changed `record`.
 bool ApplyUnsavedMeeting(const MeetingNote& note, RecordingRecord& record) {
   const PendingStop& stop = note.unsaved_meeting->stop;
+  const bool has_later_ledger =
+      !record.ledgers.empty() && record.ledgers.back().open_time > note.GetFirstTime();
   bool is_stop_outdated = false;
   if (record.stop_time) {
-    // A pending stop was executed although the meeting had continued.
+    // A pending stop was executed although the meeting had continued, or is from an older version of `note`.
+    const WallTime min_stop_time = has_later_ledger ? note.GetFirstTime() : stop.empty_time;
     is_stop_outdated =
-        *record.stop_time < note.GetFirstTime() && (record.stop_reason == StopReason::kParticipantsLeft ||
-                                                    record.stop_reason == StopReason::kParticipantsLost);
+        *record.stop_time < min_stop_time && (record.stop_reason == StopReason::kParticipantsLeft ||
+                                              record.stop_reason == StopReason::kParticipantsLost);
     if (is_stop_outdated) record.stop_time = stop.empty_time;
-  } else if (record.ledgers.empty() || record.ledgers.back().open_time <= note.GetFirstTime()) {
+  } else if (!has_later_ledger) {
     is_stop_outdated = !record.pending_stop || record.pending_stop->empty_time < stop.empty_time;
     // A controller that has the meeting withdraws it.
     if (is_stop_outdated) record.pending_stop = stop;

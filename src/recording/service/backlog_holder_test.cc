@@ -1,4 +1,5 @@
 #include "recording/service/recording_test_support.h"
+#include "testing/known_issue.h"
 
 namespace ronde {
 namespace {
@@ -71,6 +72,26 @@ TEST_F(BacklogHolderTest, BacklogSurvivesRollingRestartThatEndsWithWriter) {
   }
   cluster.GetDisk(2).SetFull(false);
   ExpectSavedDuration(19900ms);
+}
+
+TEST_F(BacklogHolderTest, WriterReplacesCrashedHolderWithoutMetadataStore) {
+  world.GetMetadataService().SetAvailable(false);
+  cluster.CrashNode(1);
+  world.RunFor(15s);
+  cluster.CrashNode(0);
+  world.GetMetadataService().SetAvailable(true);
+  cluster.RestartNode(0);
+  cluster.RestartNode(1);
+  world.RunFor(40s);
+  std::vector<uint32_t> frame_counts;
+  for (const RecordingId& id : ids) {
+    EXPECT_EQ(cluster.StopRecording(2, id), RecordingState::kStopped);
+    frame_counts.push_back(CountFrames(cluster.GetTimeline(2, id)));
+  }
+  constexpr auto kMinFrameCount = 18s / kTestFrameInterval;
+  // The recordings whose holder is node 2.
+  EXPECT_GE(std::ranges::max(frame_counts), kMinFrameCount);
+  ExpectKnownIssue("FIX-62", std::ranges::min(frame_counts) >= kMinFrameCount);
 }
 
 }  // namespace
