@@ -11,9 +11,10 @@ or superseded controller. The tester's export now has none of the tone.
 
 **Considered.** An update instead of a stop can start a rendition, which needs authority. A flag on each audio packet would let an edge with an outdated state silence a recorded speaker.
 
-**Cost.** From reading: the composite's viewers get no picture until the call has a controller with authority.
+**Cost.** From reading: the composite's viewers get no picture until the call has a controller with authority. A meeting that resumes meanwhile is not saved ([FIX-61](fix_61_resumed_meeting_without_lease.md)).
 
 **Not changed.** If the controller is then replaced before etcd has the pending stop, its successor cannot tell a loss from a leave. It takes a newcomer who joined within 10 s of the last
 segment for the recorded meeting, as in CORE-36, and tells it `recording: true`. The tester's script still shows that after its faults end.
+`UnrecordedNewcomerTest.IsNotRecordedBySuccessorOfControllerWithoutLease` is the expected failure.
 
 **Test.** `UnrecordedNewcomerTest.IsNotRecordedUnderControllerWithoutLease` fails without the fix.

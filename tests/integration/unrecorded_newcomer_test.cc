@@ -1,6 +1,7 @@
-// A newcomer who speaks on the edge of a recorded meeting whose only participant is lost, while etcd is down.
+// Joins on the edge of a recorded meeting whose only participant has disconnected, while etcd is down.
 
 #include "base/auth/tokens.h"
+#include "testing/known_issue.h"
 #include "tests/integration/api_test_support.h"
 
 namespace ronde::tools {
@@ -9,7 +10,7 @@ namespace {
 // The call's controller, edge and encoder are on three nodes.
 class UnrecordedNewcomerTest : public ApiTest {
  protected:
-  UnrecordedNewcomerTest() {
+  explicit UnrecordedNewcomerTest(bool sends_leave = false) {
     ScriptedParticipant& probe = Join("probe", 0);
     controller_index_ = FindController();
     api_node_index_ = edge_index_ = (controller_index_ + 1) % kNodeCount;
@@ -24,9 +25,14 @@ class UnrecordedNewcomerTest : public ApiTest {
                                         .expiry_time = client_host_.GetWallTime() + 1h},
                                        cluster_.GetEndpoints().keys.token_key);
     alice.Connect(edge_index_);
-    RequestJson("POST", "/v1/recordings", R"({"call_id": "call"})");
+    const boost::json::value recording = RequestJson("POST", "/v1/recordings", R"({"call_id": "call"})");
+    recording_path_ = "/v1/recordings/" + std::string(recording.at("recording_id").as_string());
     world_.RunFor(5s);
     EXPECT_GT(CountRecordedPackets(alice), 0);
+    if (sends_leave) {
+      alice.SendMessage(R"({"type": "leave"})");
+      world_.RunFor(2s);
+    }
     alice.CloseConnection();
     world_.GetMetadataService().SetAvailable(false);
   }
@@ -34,8 +40,12 @@ class UnrecordedNewcomerTest : public ApiTest {
   // Sends 1 s of speech, and returns how many of its packets reach the recording.
   int64_t CountRecordedPackets(ScriptedParticipant& speaker) {
     const auto get_total_count = [&] {
-      auto counters = cluster_.GetNodeCounters(encoder_index_).GetValues();
-      return counters["audio_mix_packets_passed"];
+      int64_t packet_count = 0;
+      for (int node_index = 0; node_index < kNodeCount; ++node_index) {
+        auto counters = cluster_.GetNodeCounters(node_index).GetValues();
+        packet_count += counters["audio_mix_packets_passed"];
+      }
+      return packet_count;
     };
     const int64_t previous_count = get_total_count();
     for (int index = 0; index < 50; ++index) {
@@ -46,15 +56,33 @@ class UnrecordedNewcomerTest : public ApiTest {
     return get_total_count() - previous_count;
   }
 
+  void ExpireControllerLease() {
+    cluster_.SetNodePaused(controller_index_, true);
+    world_.RunFor(1500ms);
+    cluster_.SetNodePaused(controller_index_, false);
+  }
+
+  // Keeps etcd down for another 20 s. Returns whether the speech of `speaker` is recorded, or both
+  // `recording_fault` and `health` report its loss.
+  bool IsSpeechRecordedOrLossReported(ScriptedParticipant& speaker) {
+    world_.RunFor(18500ms);
+    const bool is_recorded = CountRecordedPackets(speaker) > 0;
+    const boost::json::value message = speaker.FindLastMessage("call");
+    EXPECT_EQ(message.at("recording"), true);
+    world_.GetMetadataService().SetAvailable(true);
+    world_.RunFor(8s);
+    const boost::json::value recording = RequestJson("GET", recording_path_);
+    return is_recorded || (!message.at("recording_fault").is_null() && recording.at("health") != "ok");
+  }
+
+  std::string recording_path_;
   int controller_index_ = 0;
   int edge_index_ = 0;
   int encoder_index_ = 0;
 };
 
 TEST_F(UnrecordedNewcomerTest, IsNotRecordedUnderControllerWithoutLease) {
-  cluster_.SetNodePaused(controller_index_, true);
-  world_.RunFor(1500ms);
-  cluster_.SetNodePaused(controller_index_, false);
+  ExpireControllerLease();
   world_.RunFor(6s);
   ScriptedParticipant& newcomer = Join("newcomer", edge_index_);
   world_.RunFor(100ms);
@@ -65,6 +93,52 @@ TEST_F(UnrecordedNewcomerTest, IsNotRecordedUnderControllerWithoutLease) {
   world_.RunFor(10s);
   EXPECT_EQ(newcomer.FindLastMessage("call").at("recording"), false);
   EXPECT_EQ(CountRecordedPackets(newcomer), 0);
+}
+
+TEST_F(UnrecordedNewcomerTest, IsNotRecordedBySuccessorOfControllerWithoutLease) {
+  ExpireControllerLease();
+  world_.RunFor(6s);
+  ScriptedParticipant& newcomer = Join("newcomer", edge_index_);
+  world_.RunFor(20s);
+  EXPECT_EQ(newcomer.FindLastMessage("call").at("recording"), false);
+
+  cluster_.KillNode(controller_index_);
+  world_.GetMetadataService().SetAvailable(true);
+  bool was_recorded = false;
+  for (int step_index = 0; step_index < 100; ++step_index) {
+    world_.RunFor(100ms);
+    was_recorded |= newcomer.FindLastMessage("call").at("recording").as_bool();
+  }
+  ExpectKnownIssue("CORE-41", !was_recorded);
+}
+
+TEST_F(UnrecordedNewcomerTest, DoesNotInterruptRecordingOfResumedMeeting) {
+  ScriptedParticipant& alice = participants_.back();
+  ExpireControllerLease();
+  world_.RunFor(5s);
+  Join("newcomer", edge_index_);
+  world_.RunFor(1s);
+  alice.Connect(edge_index_);
+  world_.RunFor(1s);
+  EXPECT_EQ(alice.FindLastMessage("call").at("recording"), true);
+  ExpectKnownIssue("FIX-61", CountRecordedPackets(alice) > 0);
+  EXPECT_TRUE(IsSpeechRecordedOrLossReported(alice));
+}
+
+class RejoinedMeetingTest : public UnrecordedNewcomerTest {
+ protected:
+  RejoinedMeetingTest() : UnrecordedNewcomerTest(/*sends_leave=*/true) {}
+};
+
+TEST_F(RejoinedMeetingTest, IsRecordedOrReportedUnderControllerWithLease) {
+  world_.RunFor(3s);
+  EXPECT_TRUE(IsSpeechRecordedOrLossReported(Join("alice", edge_index_)));
+}
+
+TEST_F(RejoinedMeetingTest, IsRecordedOrReportedUnderControllerWithoutLease) {
+  ExpireControllerLease();
+  world_.RunFor(1500ms);
+  EXPECT_TRUE(IsSpeechRecordedOrLossReported(Join("alice", edge_index_)));
 }
 
 }  // namespace

@@ -401,8 +401,12 @@ void CallController::UpdateState() {
     renditions_.ApplyDemand(ComputeDemand(state));
     is_composite_recorded_ = state.recording_id.has_value();
   }
-  recording_.SetCompositeRefused(renditions_.IsRefused(kMainComposite));
   state.renditions = renditions_.ListStatuses();
+  // Without authority no placement is attempted, so a composite without a status counts as refused.
+  const bool is_placement_blocked =
+      !context_.membership.HasAuthority() &&
+      std::ranges::count(state.renditions, kMainComposite, &RenditionStatus::key) == 0;
+  recording_.SetCompositeRefused(is_placement_blocked || renditions_.IsRefused(kMainComposite));
   state.settings_version = settings_.version;
   state.needs_h264_cameras = context_.scheduler.GetNow() < h264_end_time_;
 

@@ -213,8 +213,8 @@ void RecordingSupervisor::HandleWriterStatus(const WriterStatus& status) {
 
 void RecordingSupervisor::RunMaintenance() {
   const Timestamp now = context_.scheduler.GetNow();
-  // The writer's silence says nothing while this node is cut off.
-  if (!context_.membership.HasAuthority()) writer_deadline_ = now + kWriterTimeout;
+  // The writer's silence says nothing while this node is cut off, unless the call has no composite.
+  if (!context_.membership.HasAuthority() && !is_composite_refused_) writer_deadline_ = now + kWriterTimeout;
   if (recording_id_) {
     UpdateMeeting();
     if (expects_writer_ && now >= writer_deadline_)
