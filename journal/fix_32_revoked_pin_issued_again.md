@@ -11,3 +11,6 @@ Found by a model tester, as a regression of OP-22. A node of 0.2.0 took the revo
 **Cost.** One more key per PIN, until it expires.
 
 **Test.** `SipRestoreTest.KeepsRevocationThatIsOnlyInTheBackup`.
+
+The second key halved the reach of the sweep of expired PINs, and `SipEntryTest.DeletesExpiredPinsAsItIssuesNewOnes` then failed in 6 of 60 runs. Sweeping 24 keys instead of 8 still
+failed 41 of 400, because the lowest keys follow no new one. Each issue now also sweeps from the first key, 32 keys in each range. The test is unchanged.

@@ -11,9 +11,10 @@ namespace ronde {
 namespace {
 
 constexpr std::string_view kKeyPrefix = "/ronde/sip-pins/v1/";
-// Each new PIN checks this many others, which follow its random key. So about one stored PIN in this many has
-// expired.
-constexpr int kSweptKeyCount = 8;
+// Each new PIN checks this many keys that follow its random key, and as many of the lowest, which follow few
+// others. A PIN has up to three keys, so about a tenth of the stored ones has expired.
+constexpr int kSweptKeyCount = 32;
+constexpr size_t kSweepReadCount = 2;
 // All attempts collide only if most PINs of that length are in use.
 constexpr int kMaxAttemptCount = 8;
 // A lookup is repeated after each concurrent wrong PIN in the cluster.
@@ -99,7 +100,8 @@ void ShortPinStore::StorePin(const PinRequest& request, WallTime expiry_time, in
   const std::string pin = DerivePin(seed, request.digit_count, current_key);
   const std::string key = ComputeKey(pin, current_key);
   MetadataTransaction transaction{.writes = {{key, ShortPinFormat::Encode({request.call_id, expiry_time})}},
-                                  .reads = {{std::string(kKeyPrefix), true, key, kSweptKeyCount}}};
+                                  .reads = {{std::string(kKeyPrefix), true, key, kSweptKeyCount},
+                                            {std::string(kKeyPrefix), true, "", kSweptKeyCount}}};
   transaction.writes.push_back(CreateTombstoneWrite(key, expiry_time));
   if (!request.idempotency_key.empty())
     transaction.writes.push_back({ComputeRequestKey(request, current_key),
@@ -123,10 +125,12 @@ void ShortPinStore::StorePin(const PinRequest& request, WallTime expiry_time, in
         if (response ? response->conditions_held : response.GetError().code != ErrorCode::kResourceExhausted)
           on_change_(change);
         if (!response) return callback(response.GetError());
-        DeleteExpiredPins(response->reads.front());
+        for (const auto& entries : std::span(response->reads).first(kSweepReadCount))
+          DeleteExpiredPins(entries);
         if (response->conditions_held) return callback(IssuedPin{pin, expiry_time});
         std::map<std::string, Revision> revisions;
-        for (const std::vector<MetadataEntry>& entries : std::span(response->reads).subspan(1)) {
+        for (const std::vector<MetadataEntry>& entries :
+             std::span(response->reads).subspan(kSweepReadCount)) {
           if (entries.empty()) continue;
           const MetadataEntry& entry = entries.front();
           const Result<PinRequestRecord> record = PinRequestFormat::Decode(entry.value, entry.key);
