@@ -17,3 +17,13 @@ Since then, [2.11](time_5_dead_screen.md) and the traced seeds of [6.8](known_6_
 - **5.7.** The transcode starts 90 ms after the phone's join, but the phone joins only 4 s after two nodes have returned. The other three were paused, and after a timeout a client waits 2 s and then 4 s
   for two handshakes that hang. More handshakes were not tried, because that limit prevents a [retry storm](retry_storm.md).
 - **5.6.** Jitter and loss lower the room's estimate to 1.4 Mbps, and its 540p composite has no slot. It gets a substitute camera until the estimate allows 720p again, 6.5 s after its link has recovered.
+
+## After the later fixes
+
+Seeds 730000000 to 730002999 on af3bd4b0: 3 fail. None was traced. The saved workloads of the first two also fail on f63a2188.
+
+| Seed | Symptom | Issue, by its symptom |
+|---|---|---|
+| 730000211 | etcd is down and the encoder is cut from control hosts: its composite pauses for 5.5 s | 3.3 |
+| 730001479 | All control hosts and several nodes fail: a composite pauses for 1.1 s | 5.12 |
+| 730002969 | A phone waits 3.3 s for a room's transcode | 5.7 |
