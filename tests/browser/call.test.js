@@ -50,6 +50,23 @@ test("tiles follow participants who join, turn their camera off and leave", asyn
   await red.waitForTiles([BLUE_TILE]);
 });
 
+test("the last speaker leaves the main view once its camera and microphone are off", async (context) => {
+  const { cluster, red, blue } = await startCall(context);
+  const url = cluster.runCommand("token", "create", "--url", "--call=demo", "--identity=3", "--name=Third");
+  const green = await Participant.join(cluster, url, "green");
+  await green.waitForNodeId();
+  for (const participant of [red, green]) await participant.clickButton("Microphone");
+  await red.page.locator("figure.muted", { hasText: "Third" }).waitFor();
+  await red.page.locator("figure.speaking", { hasText: "guest-2" }).waitFor();
+
+  await red.page.getByLabel("Layout").selectOption("speaker");
+  await blue.clickButton("Camera");
+  await blue.clickButton("Microphone");
+  await red.page.locator("figure.muted:not(.has-video)", { hasText: "guest-2" }).waitFor();
+  const getWidth = async (hasText) => (await red.page.locator("figure", { hasText }).boundingBox()).width;
+  assert.ok((await getWidth("Third")) > (await getWidth("guest-2")));
+});
+
 test("a screen share becomes the main view", async (context) => {
   const { red, blue } = await startCall(context);
   await red.clickButton("Share screen");

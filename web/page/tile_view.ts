@@ -75,7 +75,8 @@ export class TileView {
     const { room } = this;
     const participants = [...room.remoteParticipants.values()];
     const speaker = participants.find(
-      ({ id, camera }) => id === this.lastRemoteSpeakerId && (camera || layout !== "main"),
+      ({ id, camera, isMicrophoneEnabled }) =>
+        id === this.lastRemoteSpeakerId && (camera || (isMicrophoneEnabled && layout !== "main")),
     );
     const cameraOwners = room
       .listTracksBySpeaker()
