@@ -28,3 +28,5 @@ It is the fix of LEAK-8: a node listens on an RTP port for 450 ms before it anno
 
 Wrong guesses, each ruled out by a variant of the workload: the recordings, the CPU admission and the link admission. The wait stays, since without it a
 stranger's stream can take a room's port.
+
+The comparison was repeated for d0e5b77a, with the same differences. `docs/measurements.md` has those runs.
