@@ -109,6 +109,34 @@ TEST_F(FrameAssemblerTest, MarksH264RecoveryPointsAndBidirectionalSlices) {
   EXPECT_EQ(output[2].received.frame->payload, JoinUnits({kSps, kPps, recovery_point, slice}));
 }
 
+TEST_F(FrameAssemblerTest, AddsRecoveryPointToH264IntraPictureThatRepeatsTheSps) {
+  const Bytes recovery_point = {0x06, 0x06, 0x01, 0x84, 0x80};
+  const Bytes intra_slice = {0x41, 0x88, 0x84};
+  const Bytes predicted_slice = {0x41, 0x46, 0x80};
+  for (const Bytes& unit : {kSps, kPps, intra_slice, predicted_slice})
+    AddPayload(Codec::kH264, unit, 1, unit == predicted_slice);
+  // kSps allows four reference frames.
+  AddPayload(Codec::kH264, intra_slice, 2, true);
+  ASSERT_TRUE(output.empty());
+  for (const Bytes& unit : {kSps, kPps, intra_slice}) AddPayload(Codec::kH264, unit, 3, unit == intra_slice);
+  ASSERT_EQ(output.size(), 1);
+  EXPECT_TRUE(output[0].received.frame->is_keyframe);
+  EXPECT_EQ(output[0].received.frame->payload, JoinUnits({kSps, kPps, recovery_point, intra_slice}));
+}
+
+TEST_F(FrameAssemblerTest, StartsAtAnyH264IntraPictureWithOneReferenceFrame) {
+  // Baseline, 320x192, with a max_num_ref_frames of 1.
+  const Bytes sps = {0x67, 0x42, 0xc0, 0x0d, 0xda, 0x05, 0x06, 0x64};
+  for (const Bytes& unit : {sps, kPps, kIdrSlice}) AddPayload(Codec::kH264, unit, 1, unit == kIdrSlice);
+  AddPayload(Codec::kH264, {0x41, 0x88, 0x8c}, 2, true);
+  // It is no reference picture.
+  AddPayload(Codec::kH264, {0x01, 0x88, 0x94}, 3, true);
+  ASSERT_EQ(output.size(), 3);
+  EXPECT_TRUE(output[1].received.frame->is_keyframe);
+  EXPECT_EQ(output[1].received.frame->refresh, Refresh::kGradual);
+  EXPECT_FALSE(output[2].received.frame->is_keyframe);
+}
+
 TEST_F(FrameAssemblerTest, NeedsKeyframeAfterSenderDiscardsAnH264ReferencePicture) {
   // P slices, whose frame_num has 4 bits with kSps.
   const Bytes slice_of_frame_1 = {0x41, 0x9a, 0x21};

@@ -7,6 +7,7 @@ namespace ronde {
 namespace {
 
 constexpr uint8_t kPriorityMask = 0x60;
+constexpr uint8_t kReferenceMask = 0x60;  // nal_ref_idc
 constexpr uint8_t kFragmentStartBit = 0x80;
 constexpr uint8_t kFragmentEndBit = 0x40;
 constexpr size_t kFragmentHeaderSize = 2;
@@ -60,6 +61,13 @@ void FragmentUnit(ByteView unit, size_t offset, size_t max_size, std::vector<Pay
               fragments);
   fragments[first_index].prefix[1] |= kFragmentStartBit;
   fragments.back().prefix[1] |= kFragmentEndBit;
+}
+
+// A new decoder withholds its images until it has a recovery point message (H.264, section D.2.8).
+// `slice_offset` is that of the picture's first slice, after its start code.
+void InsertRecoveryPoint(Bytes& access_unit, std::ptrdiff_t slice_offset) {
+  // An SEI unit with a recovery_frame_cnt of zero, and a new start code for the slice.
+  access_unit.insert(access_unit.begin() + slice_offset, {0x06, 0x06, 0x01, 0x84, 0x80, 0, 0, 0, 1});
 }
 
 }  // namespace
@@ -153,7 +161,6 @@ bool H264Depacketizer::AppendPayload(ByteView payload, const PayloadDescriptor& 
 
 // H.264, section 7.4.3.
 bool H264Depacketizer::DetectFrameNumGap(ByteView slice_unit, const H264SequenceParameters& sequence) {
-  constexpr uint8_t kReferenceMask = 0x60;  // nal_ref_idc
   constexpr int kMaxScore = 12;
   constexpr int kGapPenalty = 4;
   const std::optional<int> frame_num = ParseH264FrameNum(slice_unit, sequence);
@@ -174,18 +181,23 @@ FrameStatus H264Depacketizer::FinishFrame(Frame& frame) {
   ByteView first_slice_unit;
   bool is_instant_refresh = false;
   bool has_recovery_point = false;
+  bool has_sequence_set = false;
+  bool is_intra_reference = true;
   NalUnitReader reader(frame.payload);
   for (ByteView unit = reader.ReadUnit(); !unit.empty(); unit = reader.ReadUnit()) {
     const H264UnitType type = GetH264UnitType(unit[0]);
     if (type == H264UnitType::kSequenceParameterSet || type == H264UnitType::kPictureParameterSet) {
       if (!parameter_sets_.AddUnit(unit)) return FrameStatus::kMalformed;
       has_parameter_sets_ = true;
+      has_sequence_set |= type == H264UnitType::kSequenceParameterSet;
     } else if (type == H264UnitType::kSupplementalInformation) {
       has_recovery_point |= HasH264RecoveryPoint(unit);
     } else if (type == H264UnitType::kSlice || type == H264UnitType::kIdrSlice) {
       // Whether a slice is valid is the decoder's concern.
       if (!slice) first_slice_unit = unit;
-      if (!slice) slice = ParseH264SliceHeader(unit).value_or(H264SliceHeader());
+      const H264SliceHeader header = ParseH264SliceHeader(unit).value_or(H264SliceHeader());
+      if (!slice) slice = header;
+      is_intra_reference &= header.is_intra && (unit[0] & kReferenceMask) != 0;
       is_instant_refresh |= type == H264UnitType::kIdrSlice;
       if (slice->is_bidirectional) frame.profile = StreamProfile::kDecodeOnly;
     }
@@ -199,6 +211,13 @@ FrameStatus H264Depacketizer::FinishFrame(Frame& frame) {
   }
   if (is_instant_refresh) reference_frame_num_.reset();
   is_reference_missing_ = DetectFrameNumGap(first_slice_unit, *sequence);
+  // Later pictures can refer to one before an intra picture, unless there is only one reference frame or the
+  // sender marks a random access point by repeating its SPS.
+  if (!is_instant_refresh && !has_recovery_point && is_intra_reference &&
+      (has_sequence_set || !sequence->has_multiple_reference_frames)) {
+    InsertRecoveryPoint(frame.payload, first_slice_unit.data() - frame.payload.data());
+    has_recovery_point = true;
+  }
   frame.is_keyframe = is_instant_refresh || has_recovery_point;
   if (frame.is_keyframe && !is_instant_refresh) frame.refresh = Refresh::kGradual;
   frame.profile = std::max(frame.profile, sequence->profile);

@@ -25,7 +25,8 @@ class H264SingleUnitPacketizer : public Packetizer {
 };
 
 // Produces access units with four-byte start codes. Parameter sets that were sent apart from the picture
-// that needs them are inserted. A picture with a recovery point is a keyframe with a gradual refresh.
+// that needs them are inserted. A picture with a recovery point is a keyframe with a gradual refresh. An
+// intra picture at which a decoder can start gets a recovery point if it has none.
 class H264Depacketizer : public Depacketizer {
  public:
   std::optional<PayloadDescriptor> ParsePayload(ByteView payload) const override;

@@ -136,8 +136,8 @@ std::optional<H264SequenceParameters> ParseH264SequenceParameters(ByteView unit)
       std::ranges::binary_search(kHighProfiles, profile) ? ReadChromaFormat(reader, has_8_bits) : 1;
   const int64_t frame_num_bit_count = reader.ReadUnsignedGolomb() + 4;
   SkipPictureOrderFields(reader);
-  reader.SkipGolombCodes(1);  // max_num_ref_frames
-  reader.ReadFlag();          // gaps_in_frame_num_value_allowed_flag
+  const int64_t max_reference_frame_count = reader.ReadUnsignedGolomb();
+  reader.ReadFlag();  // gaps_in_frame_num_value_allowed_flag
   int64_t width = (reader.ReadUnsignedGolomb() + 1) * kMacroblockSize;
   int64_t height = (reader.ReadUnsignedGolomb() + 1) * kMacroblockSize;
   const int field_count = reader.ReadFlag() ? 1 : 2;
@@ -156,6 +156,7 @@ std::optional<H264SequenceParameters> ParseH264SequenceParameters(ByteView unit)
   H264SequenceParameters parameters{static_cast<int>(id),
                                     {static_cast<uint16_t>(width), static_cast<uint16_t>(height)}};
   parameters.frame_num_bit_count = static_cast<int>(std::min(frame_num_bit_count, kMaxFrameNumBitCount));
+  parameters.has_multiple_reference_frames = max_reference_frame_count > 1;
   if (profile != kBaselineProfile && (constraints_and_level & kBaselineConstraint) == 0)
     parameters.profile = StreamProfile::kHigh;
   if (field_count == 2 || chroma_format != 1 || !has_8_bits) parameters.profile = StreamProfile::kDecodeOnly;
@@ -183,7 +184,7 @@ std::optional<H264SliceHeader> ParseH264SliceHeader(ByteView unit) {
   const int64_t slice_type = reader.ReadUnsignedGolomb();
   const int64_t picture_set_id = reader.ReadUnsignedGolomb();
   if (reader.HasFailed() || picture_set_id > kMaxPictureSetId) return std::nullopt;
-  return H264SliceHeader{static_cast<int>(picture_set_id), slice_type % 5 == 1};
+  return H264SliceHeader{static_cast<int>(picture_set_id), slice_type % 5 == 1, slice_type % 5 == 2};
 }
 
 std::optional<int> ParseH264FrameNum(ByteView slice_unit, const H264SequenceParameters& sequence) {

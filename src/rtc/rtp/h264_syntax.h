@@ -48,6 +48,7 @@ struct H264SequenceParameters {
   // B-frames show only in the slices.
   StreamProfile profile = StreamProfile::kBaseline;
   int frame_num_bit_count = 4;
+  bool has_multiple_reference_frames = false;
 };
 
 struct H264PictureParameters {
@@ -58,6 +59,7 @@ struct H264PictureParameters {
 struct H264SliceHeader {
   int picture_set_id = 0;
   bool is_bidirectional = false;
+  bool is_intra = false;
 };
 
 // Each returns nothing if `unit` is malformed.
