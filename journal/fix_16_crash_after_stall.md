@@ -37,5 +37,5 @@ The two timeline tests of the extension are deleted with it.
 
 - **AUDIO-3.** A delay that lasts, as in a full queue, moves the speech with the picture. When it ends, the excess has no free time in
   the past, and is queued as before. Placing it there at once would make both parts unintelligible, so only a writer's end does that.
-- **AUDIO-4.** A burst that arrives while no writer runs is lost, and the gap covers its arrival, not its own time. Edges keep no audio.
+- **AUDIO-4.** A burst that arrives while no writer runs: see [its entry](audio_4_stall_during_failover.md).
 - **AUDIO-5.** The speech that a live player misses, which this fix has introduced.

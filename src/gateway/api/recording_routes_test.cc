@@ -220,6 +220,16 @@ TEST_F(LateAudioTest, PlaysUpToAGap) {
   ExpectSpeechOnceAndInOrder();
 }
 
+TEST_F(LateAudioTest, PlaysBeforeALongGap) {
+  WriteFrames(*services[1].CreateWriter(id, Epoch{7}, [] {}), 180);
+  world.RunFor(7s);
+  const auto sink = services[2].CreateWriter(id, Epoch{8}, [] {});
+  WriteLateSpeech(*sink, 7s);
+  WriteFrames(*sink, 30);
+  RequestJson("POST", "/" + id + "/stop");
+  ExpectSpeechOnceAndInOrder();
+}
+
 TEST_F(RecordingRoutesTest, RejectsMalformedRequests) {
   for (const char* body :
        {"", "{}", R"({"call_id": 1})", R"({"call_id": "a/b"})", R"({"call_id": "a", "layout": "grid"})"}) {

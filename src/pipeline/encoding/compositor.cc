@@ -27,7 +27,7 @@ TimeDelta GetFrameInterval(const VideoFormat& format) {
 
 }  // namespace
 
-Compositor::Compositor(const RenditionEnvironment& environment, RenditionOutput& output)
+Compositor::Compositor(const RenditionEnvironment& environment, Messenger& messenger, RenditionOutput& output)
     : environment_(environment),
       output_(output),
       format_(output.GetKey().GetFormat()),
@@ -35,7 +35,7 @@ Compositor::Compositor(const RenditionEnvironment& environment, RenditionOutput&
                     environment.scheduler.GetNow().time_since_epoch()),
       tick_time_(environment.scheduler.GetNow()),
       frame_timer_(environment.scheduler, [this] { HandleTick(); }),
-      recording_audio_(environment, output, clock_offset_) {
+      recording_audio_(environment, messenger, output, clock_offset_) {
   output.SetCallbacks({.on_ready = [this] { ComposeDuePicture(); },
                        .on_position_reported =
                            [this](FramePosition position) {
@@ -43,7 +43,8 @@ Compositor::Compositor(const RenditionEnvironment& environment, RenditionOutput&
                              if (position.capture_time > GetCaptureTime(environment_.scheduler.GetNow()))
                                AdvanceClock(position);
                            },
-                       .flush_recording_audio = [this] { recording_audio_.FlushPackets(); }});
+                       .flush_recording_audio = [this] { recording_audio_.FlushPackets(); },
+                       .on_frame_recorded = [this] { recording_audio_.ReportProgress(); }});
   frame_timer_.StartPeriodic(GetFrameInterval(format_));
 }
 

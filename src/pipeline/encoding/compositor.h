@@ -13,8 +13,8 @@ namespace ronde {
 // one.
 class Compositor : public PictureProducer {
  public:
-  // `environment` and `output` outlive this object.
-  Compositor(const RenditionEnvironment& environment, RenditionOutput& output);
+  // The arguments outlive this object.
+  Compositor(const RenditionEnvironment& environment, Messenger& messenger, RenditionOutput& output);
 
   void SetContent(const StartRenditionRequest& request) override;
   Timestamp GetLastInputTime() const override {

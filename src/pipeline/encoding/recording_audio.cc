@@ -16,6 +16,8 @@ constexpr TimeDelta kInconclusiveBurstTimeout = 2s;
 constexpr TimeDelta kSpeakerLifetime = 10min;
 // Audio beyond a writer's last frame is played with its successor's first segment, which is longer.
 constexpr TimeDelta kMaxHandoverBacklog = 800ms;
+// Late audio is reported with the next frame. A longer interval makes the edges keep more packets.
+constexpr TimeDelta kReportInterval = 500ms;
 
 Timestamp GetArrivalTime(const Frame& packet, TimeDelta transit_time) {
   return Timestamp(packet.position.capture_time.time_since_epoch() + transit_time);
@@ -32,9 +34,11 @@ bool RecordingAudio::Speaker::IsBurstInconclusive() const {
          std::ssize(burst->packets) * kAudioPacketDuration <= kMinCatchUpDuration;
 }
 
-RecordingAudio::RecordingAudio(const RenditionEnvironment& environment, RenditionOutput& output,
-                               const TimeDelta& clock_offset)
+RecordingAudio::RecordingAudio(const RenditionEnvironment& environment, Messenger& messenger,
+                               RenditionOutput& output, const TimeDelta& clock_offset)
     : scheduler_(environment.scheduler),
+      membership_(environment.membership),
+      messenger_(messenger),
       output_(output),
       clock_offset_(clock_offset),
       passed_packet_count_(environment.counters.GetCounter("audio_mix_packets_passed")),
@@ -46,6 +50,11 @@ RecordingAudio::RecordingAudio(const RenditionEnvironment& environment, Renditio
                                      output_.WriteRecordingAudio(GetCaptureTime(mix.time), mix.packet);
                                    })),
       subscriptions_(environment.router, std::bind_front(&RecordingAudio::AddPacket, this)) {}
+
+void RecordingAudio::SetLocations(std::span<const StreamLocation> locations) {
+  subscriptions_.SetLocations(locations);
+  locations_.assign(locations.begin(), locations.end());
+}
 
 void RecordingAudio::ContinueAfter(const std::optional<AudioProgress>& progress) {
   if (!progress) return speakers_.clear();
@@ -66,10 +75,45 @@ void RecordingAudio::StartWriting() {
   if (!std::exchange(is_writing_, true)) EndBursts(scheduler_.GetNow());
 }
 
+void RecordingAudio::ReportProgress() {
+  const Timestamp now = scheduler_.GetNow();
+  if (!stalled_audio_client_) {
+    stalled_audio_client_.emplace(scheduler_, messenger_, *output_.GetRecordingId(),
+                                  output_.GetLocation().epoch,
+                                  std::bind_front(&RecordingAudio::WriteMissedPacket, this));
+    // The subscriptions attach first, so that no packet falls between them and the response.
+    next_report_time_ = now + kBurstTimeout;
+  }
+  if (now < next_report_time_) return;
+  next_report_time_ = now + kReportInterval;
+  // A first burst may continue a stall, whose length the edge knows only at its end.
+  const bool has_first_burst = std::ranges::any_of(speakers_, [](const auto& entry) {
+    const std::optional<Burst>& burst = entry.second.burst;
+    return burst && !entry.second.transit_time && burst->progress_transit_time < burst->first_transit_time;
+  });
+  stalled_audio_client_->SendMessages(locations_, GetWrittenPositions(), /*may_read=*/!has_first_burst);
+}
+
+AudioPositions RecordingAudio::GetWrittenPositions() const {
+  AudioPositions positions;
+  for (const auto& [participant_id, speaker] : speakers_) {
+    if (scheduler_.GetNow() - speaker.arrival_time > kAudioCollectionDuration) continue;
+    FramePosition& position = positions[participant_id] = speaker.position;
+    if (!speaker.burst || speaker.burst->packets.empty()) continue;
+    position = speaker.burst->packets.front()->position;
+    position.capture_time -= 1us;
+  }
+  return positions;
+}
+
 void RecordingAudio::FlushPackets() {
   EndBursts(Timestamp::max());
   // A shorter backlog is the ordinary delay of a jitter buffer, which no listener has heard yet.
   FlushMixer(kMaxRecordedFrameInterval);
+  // Without a lease, the last segment may never be saved.
+  if (stalled_audio_client_ && membership_.HasLease())
+    stalled_audio_client_->SendMessages(locations_, GetWrittenPositions(), /*may_read=*/false);
+  stalled_audio_client_.reset();
 }
 
 AudioProgress RecordingAudio::ReleaseSpeakers() {
@@ -94,9 +138,10 @@ void RecordingAudio::AddPacket(const FramePointer& packet) {
     return;
   } else if (packet->position.generation != entry->second.position.generation) {
     if (is_writing_ && entry->second.burst) EndBurst(entry->second);
-    speakers_.erase(entry);
+    entry->second = {.first_position = entry->second.first_position};
   }
   Speaker& speaker = speakers_[packet->participant_id];
+  if (!speaker.first_position) speaker.first_position = packet->position;
   speaker.position = packet->position;
   speaker.arrival_time = now;
   const TimeDelta transit_time = now - GetArrivalTime(*packet, 0us);
@@ -161,12 +206,25 @@ void RecordingAudio::WriteBurstPackets(Speaker& speaker) {
         packet->participant_id, std::max(min_time, GetArrivalTime(*packet, *speaker.transit_time)));
     if (tick_time) {
       mixer_.SkipPacket(packet->participant_id, packet->position, *tick_time);
-      output_.WriteLateRecordingAudio(GetCaptureTime(*tick_time), packet);
-      ++passed_packet_count_;
+      WriteLatePacket(*tick_time, packet);
     } else {
       mixer_.AddPacket(packet);
     }
   }
+}
+
+void RecordingAudio::WriteLatePacket(Timestamp time, const FramePointer& packet) {
+  output_.WriteLateRecordingAudio(GetCaptureTime(time), packet);
+  ++passed_packet_count_;
+  next_report_time_ = scheduler_.GetNow();
+}
+
+void RecordingAudio::WriteMissedPacket(Timestamp time, const FramePointer& packet) {
+  Speaker& speaker = speakers_[packet->participant_id];
+  if (speaker.first_position && packet->position >= *speaker.first_position) return;
+  speaker.position = std::max(speaker.position, packet->position);
+  speaker.arrival_time = scheduler_.GetNow();
+  WriteLatePacket(time, packet);
 }
 
 TimeDelta RecordingAudio::FlushMixer(TimeDelta max_backlog) {

@@ -4,6 +4,7 @@
 #include "pipeline/audio/audio_subscriptions.h"
 #include "pipeline/encoding/rendition_messages.h"
 #include "pipeline/encoding/rendition_output.h"
+#include "pipeline/encoding/stalled_audio_client.h"
 
 namespace ronde {
 
@@ -13,11 +14,11 @@ namespace ronde {
 // time at which it would have arrived.
 class RecordingAudio {
  public:
-  // `clock_offset` leads from the monotonic clock to the composite's timeline. All three outlive this object.
-  RecordingAudio(const RenditionEnvironment& environment, RenditionOutput& output,
+  // `clock_offset` leads from the monotonic clock to the composite's timeline. All four outlive this object.
+  RecordingAudio(const RenditionEnvironment& environment, Messenger& messenger, RenditionOutput& output,
                  const TimeDelta& clock_offset);
 
-  void SetLocations(std::span<const StreamLocation> locations) { subscriptions_.SetLocations(locations); }
+  void SetLocations(std::span<const StreamLocation> locations);
   Timestamp GetLastInputTime() const { return last_input_time_; }
 
   // Drops the packets that a predecessor has written: without `progress`, all so far. Precedes
@@ -25,6 +26,9 @@ class RecordingAudio {
   void ContinueAfter(const std::optional<AudioProgress>& progress);
   // Packets are held until the first call.
   void StartWriting();
+  // Call after each recorded frame. Tells the edges which packets the recording has, and first writes the
+  // stalled ones that a failed predecessor has missed.
+  void ReportProgress();
   // Writes all packets, at the end of a recording.
   void FlushPackets();
   // Writes all packets, and returns where a successor continues.
@@ -44,6 +48,8 @@ class RecordingAudio {
     Timestamp deadline;
   };
   struct Speaker {
+    // Of the first packet that was received, in any generation.
+    std::optional<FramePosition> first_position;
     // Of the latest packet.
     FramePosition position;
     Timestamp arrival_time;
@@ -63,6 +69,9 @@ class RecordingAudio {
   // Ends the bursts whose deadline is at most `time`.
   void EndBursts(Timestamp time);
   void WriteBurstPackets(Speaker& speaker);
+  void WriteLatePacket(Timestamp time, const FramePointer& packet);
+  void WriteMissedPacket(Timestamp time, const FramePointer& packet);
+  AudioPositions GetWrittenPositions() const;
   // If the mixer's backlog exceeds `max_backlog`, it is moved back to end at the present.
   // Returns the duration by which it was moved.
   TimeDelta FlushMixer(TimeDelta max_backlog);
@@ -71,6 +80,8 @@ class RecordingAudio {
   }
 
   Scheduler& scheduler_;
+  const Membership& membership_;
+  Messenger& messenger_;
   RenditionOutput& output_;
   const TimeDelta& clock_offset_;
   // A late packet passes unchanged too.
@@ -84,6 +95,10 @@ class RecordingAudio {
   std::optional<std::vector<MixOutput>> flushed_outputs_;
   Registration listener_;
   AudioSubscriptions subscriptions_;
+  std::vector<StreamLocation> locations_;
+  // From a recording's first frame to its end.
+  std::optional<StalledAudioClient> stalled_audio_client_;
+  Timestamp next_report_time_;
 };
 
 }  // namespace ronde

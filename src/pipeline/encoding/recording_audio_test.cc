@@ -68,6 +68,24 @@ class RecordingAudioTest : public testing::Test {
     EXPECT_LT(recording.audio.back().first, recording.frames.back()->position.capture_time + 33ms);
   }
 
+  void InterruptWriter(TimeDelta duration) {
+    ASSERT_TRUE(cluster.CallNode(0, StopRenditionRequest{request.call_id, request.key}));
+    cluster.world.RunFor(duration);
+  }
+
+  // Covers the recordings of all writers.
+  void ExpectEachPacketOnceAndOnTime() {
+    std::vector<int> counts(send_times.size());
+    for (const TestRecording& recording : cluster.recordings) {
+      for (const auto& [time, packet] : recording.audio) {
+        ++counts.at(packet->sequence);
+        ASSERT_LE(std::abs((time - composite_origin - send_times[packet->sequence]) / 1ms), 25)
+            << "sequence=" << packet->sequence;
+      }
+    }
+    EXPECT_THAT(counts, testing::Each(1));
+  }
+
   EncodingCluster cluster{2};
   const Timestamp origin = cluster.world.GetNow();
   const CaptureTime composite_origin{cluster.nodes.GetNode(0).host.GetWallTime().time_since_epoch()};
@@ -173,8 +191,54 @@ TEST_F(RecordingAudioTest, StopKeepsSpeechThatFollowedALastingDelay) {
 TEST_F(RecordingAudioTest, KeepsStalledSpeechThatArrivesBetweenTwoWriters) {
   ScheduleSpeech(1s, 5s, 20ms, 5s);
   RunFor(4200ms);
-  ASSERT_TRUE(cluster.CallNode(0, StopRenditionRequest{request.call_id, request.key}));
-  cluster.world.RunFor(600ms);
+  InterruptWriter(600ms);
+  RunFor(1s);
+  ExpectEachPacketOnceAndOnTime();
+}
+
+TEST_F(RecordingAudioTest, KeepsStalledSpeechThatCatchesUpAcrossTwoWriters) {
+  ScheduleSpeech(1s, 2s);
+  for (TimeDelta time = 2s; time < 10s; time += 20ms) ScheduleSpeech(time, time + 20ms, 20ms, 4s + time / 2);
+  RunFor(5s);
+  InterruptWriter(600ms);
+  RunFor(5s);
+  ExpectEachPacketOnceAndOnTime();
+}
+
+TEST_F(RecordingAudioTest, KeepsTheTimeOfStalledSpeechThatEndedBeforeItArrivedBetweenTwoWriters) {
+  ScheduleSpeech(1s, 2s);
+  ScheduleSpeech(2s, 3s, 20ms, 5s);
+  RunFor(4200ms);
+  InterruptWriter(1min);
+  RunFor(1s);
+  ExpectEachPacketOnceAndOnTime();
+}
+
+TEST_F(RecordingAudioTest, SuccessorsRepeatNoStalledSpeech) {
+  ScheduleSpeech(1s, 3s, 20ms, 3s);
+  ScheduleSpeech(3s, 4s, 20ms, 4s);
+  RunFor(3300ms);
+  for (int count = 0; count < 2; ++count) {
+    InterruptWriter(600ms);
+    RunFor(400ms);
+  }
+  ExpectEachPacketOnceAndOnTime();
+}
+
+TEST_F(RecordingAudioTest, NextRecordingHasNoStalledSpeechFromBeforeItsStart) {
+  ScheduleSpeech(1s, 5s, 20ms, 5s);
+  RunFor(4200ms);
+  InterruptWriter(600ms);
+  request.recording_id = "call-2";
+  RunFor(1s);
+  EXPECT_THAT(cluster.recordings.at(1).audio, testing::IsEmpty());
+}
+
+TEST_F(RecordingAudioTest, KeepsStalledSpeechOfSpeakerWhoLeavesBetweenTwoWriters) {
+  ScheduleSpeech(1s, 5s, 20ms, 5s);
+  RunFor(4200ms);
+  InterruptWriter(600ms);
+  request.audio_locations.clear();
   RunFor(1s);
   ExpectKnownIssue("AUDIO-4", !cluster.recordings.at(1).audio.empty());
 }

@@ -65,6 +65,7 @@ RenditionHost::RenditionHost(RenditionEnvironment environment, Messenger& messen
                           [this](const RenditionId& id) { return renditions_.contains(id); }),
       ownership_sweeper_(environment_.scheduler, metadata_store, environment_.membership,
                          environment_.counters),
+      stalled_audio_store_(environment_, messenger),
       idle_timer_(environment_.scheduler, [this] { StopIdleRenditions(); }),
       start_handler_(messenger.RegisterRequestHandler<StartRenditionRequest>(
           std::bind_front(&RenditionHost::HandleStartRequest, this))),
@@ -227,7 +228,7 @@ void RenditionHost::CreateProducer(const RenditionId& id) {
   Rendition& rendition = *renditions_.at(id);
   rendition.output = std::make_unique<RenditionOutput>(environment_, id.call_id, id.key);
   if (id.key.IsComposite()) {
-    rendition.producer = std::make_unique<Compositor>(environment_, *rendition.output);
+    rendition.producer = std::make_unique<Compositor>(environment_, messenger_, *rendition.output);
   } else {
     rendition.producer = std::make_unique<Transcoder>(environment_, *rendition.output);
   }

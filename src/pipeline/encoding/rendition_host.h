@@ -10,6 +10,7 @@
 #include "pipeline/encoding/ownership_sweeper.h"
 #include "pipeline/encoding/rendition_environment.h"
 #include "pipeline/encoding/rendition_messages.h"
+#include "pipeline/encoding/stalled_audio_store.h"
 
 namespace ronde {
 
@@ -66,6 +67,7 @@ class RenditionHost {
   Messenger& messenger_;
   OwnershipRegistry ownership_registry_;
   OwnershipSweeper ownership_sweeper_;
+  StalledAudioStore stalled_audio_store_;
   // Each entry holds one slot.
   std::map<RenditionId, std::unique_ptr<Rendition>> renditions_;
   Timer idle_timer_;

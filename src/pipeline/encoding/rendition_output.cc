@@ -132,6 +132,7 @@ void RenditionOutput::WriteFrame(const FramePointer& frame) {
   // The recording comes first: local subscribers are served inside `SendFrame`, which takes time in which the
   // lease could end.
   if (recording_sink_) recording_sink_->WriteFrame(frame);
+  if (recording_sink_ && callbacks_.on_frame_recorded) callbacks_.on_frame_recorded();
   publication_->SendFrame(frame);
 }
 

@@ -15,6 +15,8 @@ struct RenditionOutputCallbacks {
   std::function<void(FramePosition position)> on_position_reported;
   // The recording ends, and takes its remaining audio.
   std::function<void()> flush_recording_audio;
+  // The recording has taken a frame, and with it the late audio so far.
+  std::function<void()> on_frame_recorded;
 };
 
 // Encodes the pictures of one rendition and epoch, and writes the frames to the subscribers and the recording

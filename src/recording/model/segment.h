@@ -61,8 +61,8 @@ inline constexpr TimeDelta kSegmentAudioLag = 120ms;
 
 struct SegmentAudio {
   SegmentTrack mix{Codec::kOpus};
-  // Packets that playback adds to the mix, by speaker. They can precede the segment by kMaxAudioLateness, and
-  // follow the last segment of a ledger.
+  // Packets that playback adds to the mix, by speaker. They can precede the segment by kMaxAudioLateness plus
+  // the gaps between, and follow the last segment of a ledger.
   std::vector<SegmentTrack> late_tracks;
 };
 

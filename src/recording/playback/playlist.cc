@@ -69,17 +69,19 @@ TimeDelta AppendGap(Playlist& playlist, TimeDelta end_time, TimeDelta& remaining
   return omitted_duration;
 }
 
-// Returns the last entries, to which a segment that starts at `start_time` can add late audio.
-std::span<PlaylistEntry> ListLateAudioTargets(Playlist& playlist, TimeDelta start_time) {
-  const auto is_too_early = [&](const PlaylistEntry& entry) {
-    return entry.start_time + entry.duration + kMaxAudioLateness <= start_time;
-  };
-  return {std::ranges::partition_point(playlist.entries, is_too_early), playlist.entries.end()};
+// Returns the last entries, to which the next segment can add late audio. Gaps do not count, since a writer
+// saves what its predecessor has missed.
+std::span<PlaylistEntry> ListLateAudioTargets(Playlist& playlist) {
+  auto entry = playlist.entries.end();
+  for (TimeDelta duration{}; entry != playlist.entries.begin() && duration < kMaxAudioLateness;) {
+    if ((--entry)->segment_index) duration += std::max(entry->duration, kMaxRecordedFrameInterval);
+  }
+  return {entry, playlist.entries.end()};
 }
 
 // A gap stays silent, but its audio track starts up to kSegmentAudioLag before it.
 void AddLateAudioSource(Playlist& playlist, const LateAudioSource& source) {
-  for (PlaylistEntry& entry : ListLateAudioTargets(playlist, source.start_time)) {
+  for (PlaylistEntry& entry : ListLateAudioTargets(playlist)) {
     if (entry.segment_index || entry.audio_predecessor) entry.late_audio_sources.push_back(source);
   }
 }

@@ -1,0 +1,35 @@
+#pragma once
+
+#include "cluster/membership/messenger.h"
+#include "pipeline/encoding/stalled_audio_messages.h"
+
+namespace ronde {
+
+// One writer's side of the edges' StalledAudioStore.
+class StalledAudioClient {
+ public:
+  using PacketCallback = std::function<void(Timestamp due_time, const FramePointer& packet)>;
+
+  // `on_packet` gets the stalled packets that no earlier writer has reported.
+  StalledAudioClient(const Scheduler& scheduler, Messenger& messenger, std::string recording_id,
+                     Epoch writer_epoch, PacketCallback on_packet);
+
+  // Reports `positions` to each origin whose packets have been read. With `may_read`, reads the others'.
+  void SendMessages(std::span<const StreamLocation> locations, const AudioPositions& positions,
+                    bool may_read);
+
+ private:
+  enum class ReadState : uint8_t { kUnread, kPending, kRead };
+
+  void ReadPackets(const StreamLocation& location);
+
+  const Scheduler& scheduler_;
+  Messenger& messenger_;
+  const std::string recording_id_;
+  const Epoch writer_epoch_;
+  const PacketCallback on_packet_;
+  std::map<StreamId, ReadState> read_states_;
+  CallbackGuard guard_;
+};
+
+}  // namespace ronde

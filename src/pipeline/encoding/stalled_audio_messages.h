@@ -1,0 +1,52 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "cluster/membership/message.h"
+#include "media/model/source.h"
+
+namespace ronde {
+
+// An edge collects packets for this long after a writer's last message. A packet that arrives later is too
+// late for the time before that writer's failure.
+inline constexpr TimeDelta kAudioCollectionDuration = 10s;
+
+// By speaker.
+using AudioPositions = std::map<ParticipantId, FramePosition>;
+
+// From a recording's writer to the origin of `location`, which then discards the packets up to `positions`.
+struct RecordedAudioMessage {
+  static constexpr MessageType kType{"encoding.recorded_audio", Lane::kControl};
+
+  StreamLocation location;
+  std::string recording_id;
+  Epoch writer_epoch{};
+  AudioPositions positions;
+
+  RONDE_SERIALIZE(location, recording_id, writer_epoch, positions)
+};
+
+struct StalledPacket {
+  // The time from when the packet was due to the response.
+  TimeDelta age{};
+  Frame packet;
+
+  RONDE_SERIALIZE(age, packet)
+};
+
+// Precedes a writer's first RecordedAudioMessage. Returns the stalled packets that the recording's earlier
+// writers have not reported.
+struct ReadStalledAudioRequest {
+  static constexpr MessageType kType{"encoding.read_stalled_audio", Lane::kControl};
+  using Response = std::vector<StalledPacket>;
+
+  StreamLocation location;
+  std::string recording_id;
+  Epoch writer_epoch{};
+
+  RONDE_SERIALIZE(location, recording_id, writer_epoch)
+};
+
+}  // namespace ronde
