@@ -9,9 +9,12 @@ as a resume. Doing so for every dial was rejected: it would blank frozen tiles f
 
 **Failed attempt.** The edge first accepted this only before the admission. An edge that already serves the call admits a new participant at once, so the workload still failed.
 
-**Test.** `tests/faults/regressions/older_tile_after_redial.toml`, where a tile stepped back by 67 ms. It was not reproduced on real processes.
+**Test.** `tests/faults/regressions/older_tile_after_redial.toml`, where a tile stepped back by 67 ms.
 
 **Cost.** In a call that has had several rungs, a redial gets its video 400 ms later, and frozen tiles are blanked until they move. One appended field in the response to a report.
 
-**Open.** A room with a PIN has a new identity in each call. The controller's response can also follow the room's ACK, and a new controller knows only the rungs that still run.
-Expected failure, for the PIN: `RoomRedialTest.RoomWithAPinGetsNoOlderTile`.
+**Rooms with a PIN** have a new identity in each call, so their joins are also stored under the hash of the caller that removals use. That costs a second record per join.
+`RoomRedialTest.RoomWithAPinGetsNoOlderTile` was the expected failure. On five real nodes, a redial from 720p to 180p showed frame 90 after frame 92; the tile is now blank instead.
+
+**Open.** The controller's response can follow the room's ACK, and a new controller knows only the rungs that still run.
+Expected failure: `RoomRedialTest.RoomGetsNoOlderTileWhileTheControllerIsPaused`.

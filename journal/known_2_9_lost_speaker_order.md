@@ -9,6 +9,8 @@ Known from the project's own notes ([random_faults.md](random_faults.md)). After
 **Test.** `SpeakerOrderTest.OutlastsCrashOfTheOnlyNodeOfACall`; it fails without the fix. `last_state_lost_during_failover.toml` passes too, and is now a regression workload.
 That may be timing: before the fix only its own seed of 401 failed, and now none does.
 
+On five real nodes, the only node of three rooms was killed. 0.2.0 then listed the first room first, and this release the last speaker.
+
 **Cost.** Two messages per speaker change, and per 10 s.
 
 **Power loss.** The controller and its successors also log the order on disk (`SpeakerOrderTest.OutlastsPowerLossOfAllNodes`), with at most two syncs per second and node. That exposed an older

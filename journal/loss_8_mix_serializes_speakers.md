@@ -33,4 +33,13 @@ last tick of a turn waits. A lone, steady speaker waits 0 ms. CPU time was not m
 
 The composite does not wait, so a jittery speaker's sound lags the picture by up to that much.
 
+The 0 ms of `PassesLoneSpeakerUnchangedAmongNoisyMicrophones` cannot return. Its sources have three phases, and the mix has one clock, so the speaker waits 10 ms and
+the noise 55 ms. Three variants were built:
+
+| Variant | Speaker | Noise | Why it was not kept |
+|---|---|---|---|
+| A tick waits for no packet | 10 ms | 15 ms | The mixer's tests pass, but any late packet of speech would miss its tick, to spare noise one wait |
+| A complete tick is mixed early | 15 ms | 55 ms | `KeepsStalledSpeechBesideOpenMicrophones` fails |
+| Both | 15 ms | 15 ms | The same |
+
 **Rerun.** All five findings cases hold on real processes.

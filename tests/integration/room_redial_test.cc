@@ -11,6 +11,11 @@ namespace {
 class RoomRedialTest : public ApiTest {
  protected:
   RoomRedialTest() : ApiTest(/*seed=*/1, /*encoder_slots=*/1) {}
+
+  // A room with a PIN dials again at a lower rung. Sets `has_older_tile_`.
+  void RedialRoom(bool is_controller_paused);
+
+  bool has_older_tile_ = false;
 };
 
 FrameStamp ReadLastStamp(const ScriptedRoom& room) {
@@ -21,7 +26,7 @@ FrameStamp ReadLastStamp(const ScriptedRoom& room) {
   return *ReadFrameStamp(Codec::kH264, picture->frame->payload);
 }
 
-TEST_F(RoomRedialTest, RoomWithAPinGetsNoOlderTile) {
+void RoomRedialTest::RedialRoom(bool is_controller_paused) {
   ScriptedRoom sender(world_, cluster_, CreateSdp());
   ScriptedRoom viewer(world_, cluster_, CreateSdp());
   ScriptedRoom low_rung_viewer(world_, cluster_,
@@ -29,13 +34,15 @@ TEST_F(RoomRedialTest, RoomWithAPinGetsNoOlderTile) {
   Join("probe", 0);
   const int controller_index = FindController();
   ASSERT_EQ(viewer.Dial(controller_index, "call").status, 200);
-  ASSERT_EQ(low_rung_viewer.Dial(controller_index, "call").status, 200);
+  const int edge_index = (controller_index + (is_controller_paused ? 1 : 0)) % kNodeCount;
+  ASSERT_EQ(low_rung_viewer.Dial(edge_index, "call").status, 200);
   world_.RunFor(5s);
   const auto writer_index = static_cast<int>(ToInteger(ReadLastStamp(viewer).writer.id));
   const auto low_rung_index = static_cast<int>(ToInteger(ReadLastStamp(low_rung_viewer).writer.id));
   ASSERT_NE(writer_index, low_rung_index);
   int sender_index = 0;
-  while (std::set{controller_index, writer_index, low_rung_index}.contains(sender_index)) ++sender_index;
+  while (std::set{controller_index, edge_index, writer_index, low_rung_index}.contains(sender_index))
+    ++sender_index;
   ASSERT_EQ(sender.Dial(sender_index, "call").status, 200);
   sender.StartCamera();
   world_.RunFor(3s);
@@ -56,10 +63,21 @@ TEST_F(RoomRedialTest, RoomWithAPinGetsNoOlderTile) {
   const auto lower_level = [](SipMessage& invite) {
     invite.body.replace(invite.body.find("42e01f"), 6, "42e00d");
   };
-  ASSERT_EQ(viewer.Dial(controller_index, "call", lower_level).status, 200);
+  if (is_controller_paused) cluster_.SetNodePaused(controller_index, true);
+  ASSERT_EQ(viewer.Dial(edge_index, "call", lower_level).status, 200);
   ASSERT_TRUE(world_.RunUntil([&] { return viewer.CountKeyframes() > 0; }, 2s));
   const TileStamps tiles = ReadLastStamp(viewer).tiles;
-  ExpectKnownIssue("2.3", tiles.empty() || tiles.front().capture_time >= previous_tiles.front().capture_time);
+  has_older_tile_ = !tiles.empty() && tiles.front().capture_time < previous_tiles.front().capture_time;
+}
+
+TEST_F(RoomRedialTest, RoomWithAPinGetsNoOlderTile) {
+  RedialRoom(/*is_controller_paused=*/false);
+  EXPECT_FALSE(has_older_tile_);
+}
+
+TEST_F(RoomRedialTest, RoomGetsNoOlderTileWhileTheControllerIsPaused) {
+  RedialRoom(/*is_controller_paused=*/true);
+  ExpectKnownIssue("2.3", !has_older_tile_);
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include "base/hash.h"
 #include "base/serialization.h"
 #include "call/controller/settings_cache.h"
+#include "call/protocol/pin_identity.h"
 #include "cluster/membership/rendezvous_hash.h"
 
 namespace ronde {
@@ -25,6 +26,14 @@ constexpr TimeDelta kLoadTimeout = 500ms;
 
 uint64_t ComputeIdentityHash(const CallId& call_id, const std::string& identity) {
   return ComputeHash(AsBytes(call_id + '/' + identity)) | 1;
+}
+
+// A PIN's caller has a new identity in each session. The empty call ID keeps its hash apart from those of
+// identities, so that its join ends no session.
+std::optional<uint64_t> ComputePinCallerHash(const CallId& call_id, const std::string& identity) {
+  const std::optional<uint32_t> caller_hash = ReadCallerHash(identity);
+  if (!caller_hash) return std::nullopt;
+  return ComputeIdentityHash({}, call_id + '/' + std::to_string(*caller_hash));
 }
 
 }  // namespace
@@ -61,9 +70,14 @@ void EndedSessions::AddSession(const CallId& call_id, ParticipantId participant_
 }
 
 void EndedSessions::AddJoin(const CallId& call_id, const Participant& participant) {
+  StoreJoin(call_id, participant, ComputeIdentityHash(call_id, participant.identity));
+  if (const std::optional<uint64_t> hash = ComputePinCallerHash(call_id, participant.identity))
+    StoreJoin(call_id, participant, *hash);
+}
+
+void EndedSessions::StoreJoin(const CallId& call_id, const Participant& participant, uint64_t identity_hash) {
   const WallTime now = context_.scheduler.GetWallTime();
-  SessionEnd join{participant.id, now + kRecordLifetime, ComputeIdentityHash(call_id, participant.identity),
-                  participant.join_time};
+  SessionEnd join{participant.id, now + kRecordLifetime, identity_hash, participant.join_time};
   if (const auto entry = latest_joins_.find(join.identity_hash); entry != latest_joins_.end()) {
     const SessionEnd& latest = entry->second;
     if (latest.participant_id == participant.id) return;
@@ -85,7 +99,8 @@ bool EndedSessions::IsRefused(const CallId& call_id, const Participant& particip
 }
 
 bool EndedSessions::HasOtherJoin(const CallId& call_id, const Participant& participant) const {
-  const auto latest = latest_joins_.find(ComputeIdentityHash(call_id, participant.identity));
+  const auto latest = latest_joins_.find(ComputePinCallerHash(call_id, participant.identity)
+                                             .value_or(ComputeIdentityHash(call_id, participant.identity)));
   return latest != latest_joins_.end() && latest->second.participant_id != participant.id;
 }
 

@@ -17,7 +17,7 @@ struct SessionEnd {
   ParticipantId participant_id{};
   // No resume token of an ended session is valid from this time on.
   WallTime expiry_time;
-  // Of the call ID and the identity. Zero unless it is a join.
+  // Of the call ID and the identity or a PIN's caller. Zero unless it is a join.
   uint64_t identity_hash = 0;
   WallTime join_time;
 
@@ -55,7 +55,7 @@ class EndedSessions {
   // Tells only of `AddSession`.
   bool HasEnded(ParticipantId participant_id) const { return participant_ids_.contains(participant_id); }
   bool IsRefused(const CallId& call_id, const Participant& participant) const;
-  // True if the latest join of the participant's identity is that of another session.
+  // True if the latest join of the participant's identity, or of a PIN's caller, is that of another session.
   bool HasOtherJoin(const CallId& call_id, const Participant& participant) const;
   // True while this node reads the sessions of its earlier incarnations, unless that is overdue.
   bool IsLoading() const;
@@ -76,6 +76,7 @@ class EndedSessions {
   // Returns false if the session is known.
   bool InsertSession(const EndedSession& session);
   void StoreSession(const EndedSession& session);
+  void StoreJoin(const CallId& call_id, const Participant& participant, uint64_t identity_hash);
   void LoadSession(ByteView record);
   void CopyCall(const CallId& call_id);
   void RemoveOldSessions();
