@@ -7,5 +7,5 @@ Cause: entries that a node read from its disk had no owner, on the assumption th
 Fix: a node owns what it reads, and copies it to its backup. A node skips an entry that it already has, so restarts add no duplicates.
 Copying only at a decommission was rejected, since a failed disk loses the same entries.
 
-Cost: a hash per entry in memory, and one copy of the history after each start, paced over up to 10 s. Restarts spread an entry to more than two nodes, whose
-capacity it then uses. Test: `CallHistoryTest.OutlastsReplacementOfEachDiskAfterCrashOfAllNodes`.
+Cost: a hash per entry in memory, and one copy of the history after each start, paced over up to 10 s. Restarts spread an entry to more than two nodes, which
+led to [FIX-35](fix_35_surplus_history_copies.md). Test: `CallHistoryTest.OutlastsReplacementOfEachDiskAfterCrashOfAllNodes`.

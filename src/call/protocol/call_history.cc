@@ -10,8 +10,11 @@ namespace {
 
 // A crash loses the records of this long.
 constexpr TimeDelta kCopyInterval = 500ms;
-// Per interval and kind. A full history is copied again within 10 s.
+// Per interval and kind. A full store is copied again within 10 s.
 constexpr size_t kMaxBatchSize = 1000;
+// The repeated copies of one node's records are spread over this many nodes. More cost messages after a
+// failure.
+constexpr uint64_t kPartitionCount = 8;
 // Holds about twice the capacity.
 constexpr uint64_t kMaxDiskLogSize = 16 << 20;
 
@@ -24,7 +27,9 @@ struct CallHistory::CopyMessage {
   std::vector<Entry<ConnectionReport>> connections;
   // Present if they have changed. The backup notes the sender's failure in their timelines.
   std::optional<std::vector<CallId>> served_call_ids;
-  RONDE_SERIALIZE(events, connections, served_call_ids)
+  // True if the entries may have been copied before. Release 0.2.0 neither sends nor reads it.
+  std::optional<bool> is_repeated;
+  RONDE_SERIALIZE(events, connections, served_call_ids, is_repeated)
 };
 
 template <typename Record>
@@ -32,7 +37,8 @@ void CallHistory::Log<Record>::Append(std::vector<Entry<Record>>& batch, const N
   std::erase_if(batch, [&](const Entry<Record>& entry) {
     return !entry_hashes.insert(ComputeHash(Serialize(entry))).second;
   });
-  for (const Entry<Record>& entry : batch) entries.push_back({entry.call_id, entry.record, owner});
+  for (const Entry<Record>& entry : batch)
+    entries.push_back({entry.call_id, entry.record, owner, std::nullopt, entry.is_new});
   while (entries.size() > kCapacity) {
     entry_hashes.erase(ComputeHash(Serialize(entries.front())));
     entries.pop_front();
@@ -41,22 +47,31 @@ void CallHistory::Log<Record>::Append(std::vector<Entry<Record>>& batch, const N
 }
 
 template <typename Record>
-std::vector<CallHistory::Entry<Record>> CallHistory::Log<Record>::TakeBatch(const NodeIdentity& self) {
-  std::vector<Entry<Record>> batch;
-  for (; copy_index < entries.size() && batch.size() < kMaxBatchSize; ++copy_index) {
+void CallHistory::Log<Record>::CopyBatch(
+    const NodeIdentity& self, const std::function<NodeIdentity(const Entry<Record>&)>& copy_entry) {
+  for (size_t entry_count = 0; copy_index < entries.size() && entry_count < kMaxBatchSize; ++copy_index) {
     Entry<Record>& entry = entries[copy_index];
-    if (entry.owner == self && !std::exchange(entry.is_copied, true)) batch.push_back(entry);
+    if (entry.owner != self || entry.copy_holder) continue;
+    entry.copy_holder = copy_entry(entry);
+    entry.is_new = false;
+    ++entry_count;
   }
-  return batch;
 }
 
 template <typename Record>
-void CallHistory::Log<Record>::AdoptEntries(const NodeIdentity& owner, const NodeIdentity& self) {
+void CallHistory::Log<Record>::EraseDuplicates(std::vector<Entry<Record>>& batch) const {
+  std::erase_if(batch, [&](const Entry<Record>& entry) {
+    return entry_hashes.contains(ComputeHash(Serialize(entry)));
+  });
+}
+
+template <typename Record>
+void CallHistory::Log<Record>::AdoptEntries(const NodeIdentity& revoked_node, const NodeIdentity& self) {
   copy_index = 0;
   for (Entry<Record>& entry : entries) {
-    if (entry.owner != owner) continue;
+    if (entry.owner != revoked_node && entry.copy_holder != revoked_node) continue;
     entry.owner = self;
-    entry.is_copied = false;
+    entry.copy_holder.reset();
   }
 }
 
@@ -67,8 +82,10 @@ CallHistory::CallHistory(Scheduler& scheduler, Messenger& messenger, Membership&
       membership_(membership),
       self_(membership.GetSelf().identity),
       list_served_calls_(std::move(list_served_calls)),
-      disk_log_(scheduler, disk, ".history", kMaxDiskLogSize,
-                std::bind_front(&CallHistory::LoadEntries, this)),
+      first_copies_{
+          {scheduler, disk, ".history", kMaxDiskLogSize, std::bind_front(&CallHistory::LoadEntries, this)}},
+      repeated_copies_{{scheduler, disk, ".history-copies", kMaxDiskLogSize,
+                        std::bind_front(&CallHistory::LoadEntries, this)}},
       copy_timer_(scheduler, [this] { SendCopies(); }),
       copy_handler_(messenger.RegisterHandler<CopyMessage>(std::bind_front(&CallHistory::HandleCopy, this))),
       membership_observer_(membership.AddObserver(
@@ -77,22 +94,31 @@ CallHistory::CallHistory(Scheduler& scheduler, Messenger& messenger, Membership&
 }
 
 void CallHistory::AddEvent(const CallId& call_id, TimelineEvent event) {
-  StoreEntries({.events = {{call_id, std::move(event)}}}, self_);
+  StoreEntries({.events = {{.call_id = call_id, .record = std::move(event), .is_new = true}}}, self_);
 }
 
 void CallHistory::AddConnection(const CallId& call_id, ConnectionReport report) {
-  StoreEntries({.connections = {{call_id, std::move(report)}}}, self_);
+  StoreEntries({.connections = {{.call_id = call_id, .record = std::move(report), .is_new = true}}}, self_);
+}
+
+CallHistory::Store& CallHistory::GetStore(const CopyMessage& batch) {
+  return batch.is_repeated.value_or(false) ? repeated_copies_ : first_copies_;
 }
 
 void CallHistory::AppendEntries(CopyMessage& batch, const NodeIdentity& owner) {
-  events_.Append(batch.events, owner);
-  connections_.Append(batch.connections, owner);
+  Store& store = GetStore(batch);
+  if (&store != &first_copies_) {
+    first_copies_.events.EraseDuplicates(batch.events);
+    first_copies_.connections.EraseDuplicates(batch.connections);
+  }
+  store.events.Append(batch.events, owner);
+  store.connections.Append(batch.connections, owner);
 }
 
 void CallHistory::StoreEntries(CopyMessage batch, const NodeIdentity& owner) {
   AppendEntries(batch, owner);
   if (batch.events.empty() && batch.connections.empty()) return;
-  disk_log_.AppendRecord(Serialize(batch), scheduler_.GetWallTime() + kRetention);
+  GetStore(batch).disk_log.AppendRecord(Serialize(batch), scheduler_.GetWallTime() + kRetention);
 }
 
 // It is unknown whether another node still has the entries, so this node copies them again.
@@ -106,13 +132,15 @@ CallRecords CallHistory::FindRecords(const CallRecordQuery& query) const {
     return query.identity.empty() || identity.empty() || identity == query.identity;
   };
   CallRecords found;
-  for (const auto& [call_id, event, owner, is_copied] : events_.entries) {
-    if (call_id == query.call_id && event.time > min_time && is_selected(event.identity))
-      found.events.push_back(event);
-  }
-  for (const auto& [call_id, report, owner, is_copied] : connections_.entries) {
-    if (call_id == query.call_id && report.end_time > min_time && is_selected(report.identity))
-      found.connections.push_back(report);
+  for (const Store* store : {&first_copies_, &repeated_copies_}) {
+    for (const auto& [call_id, event, owner, copy_holder, is_new] : store->events.entries) {
+      if (call_id == query.call_id && event.time > min_time && is_selected(event.identity))
+        found.events.push_back(event);
+    }
+    for (const auto& [call_id, report, owner, copy_holder, is_new] : store->connections.entries) {
+      if (call_id == query.call_id && report.end_time > min_time && is_selected(report.identity))
+        found.connections.push_back(report);
+    }
   }
   CallRecords records;
   records.Merge(std::move(found));
@@ -121,7 +149,7 @@ CallRecords CallHistory::FindRecords(const CallRecordQuery& query) const {
 
 void CallHistory::HandleCopy(const NodeIdentity& sender, CopyMessage message) {
   const NodeIdentity owner = membership_.IsRevoked(sender) ? self_ : sender;
-  StoreEntries({std::move(message.events), std::move(message.connections)}, owner);
+  StoreEntries({std::move(message.events), std::move(message.connections), {}, message.is_repeated}, owner);
   if (owner == self_) return;
   std::vector<CallId>& call_ids = served_calls_by_node_[sender];
   if (message.served_call_ids) call_ids = *std::move(message.served_call_ids);
@@ -129,10 +157,13 @@ void CallHistory::HandleCopy(const NodeIdentity& sender, CopyMessage message) {
 
 void CallHistory::HandleNodeRevoked(const NodeIdentity& node) {
   if (backup_ == node) backup_.reset();
+  if (copy_holders_.erase(node) == 0 && !served_calls_by_node_.contains(node)) return;
+  for (Store* store : {&first_copies_, &repeated_copies_}) {
+    store->events.AdoptEntries(node, self_);
+    store->connections.AdoptEntries(node, self_);
+  }
   const auto served_calls = served_calls_by_node_.extract(node);
   if (!served_calls) return;
-  events_.AdoptEntries(node, self_);
-  connections_.AdoptEntries(node, self_);
   for (const CallId& call_id : served_calls.mapped()) {
     AddEvent(call_id, {.time = scheduler_.GetWallTime(),
                        .type = TimelineEventType::kNodeFailed,
@@ -141,32 +172,53 @@ void CallHistory::HandleNodeRevoked(const NodeIdentity& node) {
   }
 }
 
-// It stays the backup until it is revoked, so a node that joins causes no copying.
-void CallHistory::SelectBackup() {
-  const NodeRecord* selected = nullptr;
-  for (const NodeRecord* node :
-       RankNodesByHash(membership_.GetSchedulableNodes(), fmt::format("history/{}", ToInteger(self_.id)))) {
-    if (node->identity == self_) continue;
-    const bool is_in_other_zone = node->zone != membership_.GetSelf().zone;
-    if (selected == nullptr || is_in_other_zone) selected = node;
-    if (is_in_other_zone) break;
+std::optional<NodeIdentity> CallHistory::SelectHolder(std::string_view key) const {
+  std::optional<NodeIdentity> holder;
+  for (const NodeRecord* node : RankNodesByHash(membership_.GetSchedulableNodes(), key)) {
+    if (node->zone != membership_.GetSelf().zone) return node->identity;
+    if (!holder && node->identity != self_) holder = node->identity;
   }
-  if (selected == nullptr) return;
-  backup_ = selected->identity;
-  copied_call_ids_.clear();
-  events_.AdoptEntries(self_, self_);
-  connections_.AdoptEntries(self_, self_);
+  return holder;
 }
 
 void CallHistory::SendCopies() {
   std::vector<CallId> call_ids = list_served_calls_();
-  if (!backup_ && (!call_ids.empty() || !events_.entries.empty() || !connections_.entries.empty()))
-    SelectBackup();
+  const auto has_entries = [](const Store& store) {
+    return !store.events.entries.empty() || !store.connections.entries.empty();
+  };
+  // It stays the backup until it is revoked, so a node that joins causes no copying.
+  if (!backup_ && (!call_ids.empty() || has_entries(first_copies_) || has_entries(repeated_copies_))) {
+    backup_ = SelectHolder(fmt::format("history/{}", ToInteger(self_.id)));
+    copied_call_ids_.clear();
+  }
   if (!backup_) return;
-  CopyMessage message{events_.TakeBatch(self_), connections_.TakeBatch(self_)};
+  CopyMessage message;
+  std::map<NodeId, CopyMessage> repeated_messages;
+  std::map<std::string, NodeIdentity> holders_by_key;
+  const auto copy_entry = [&](auto batch_member, const auto& entry) {
+    if (entry.is_new) {
+      (message.*batch_member).push_back(entry);
+      return *copy_holders_.insert(*backup_).first;
+    }
+    // All senders select the same few nodes for an entry, so further restarts add no copies.
+    const auto [holder, is_inserted] =
+        holders_by_key.try_emplace(fmt::format("history/{}/{}", ToInteger(entry.record.node_id),
+                                               ComputeHash(AsBytes(entry.call_id)) % kPartitionCount));
+    if (is_inserted) holder->second = SelectHolder(holder->first).value_or(*backup_);
+    (repeated_messages[holder->second.id].*batch_member).push_back(entry);
+    return *copy_holders_.insert(holder->second).first;
+  };
+  for (Store* store : {&first_copies_, &repeated_copies_}) {
+    store->events.CopyBatch(self_, std::bind_front(copy_entry, &CopyMessage::events));
+    store->connections.CopyBatch(self_, std::bind_front(copy_entry, &CopyMessage::connections));
+  }
   if (call_ids != copied_call_ids_) message.served_call_ids = copied_call_ids_ = std::move(call_ids);
   if (message.served_call_ids || !message.events.empty() || !message.connections.empty())
     messenger_.Send(backup_->id, message);
+  for (auto& [node_id, repeated_message] : repeated_messages) {
+    repeated_message.is_repeated = true;
+    messenger_.Send(node_id, repeated_message);
+  }
 }
 
 }  // namespace ronde

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 #include <unordered_set>
 
 #include "base/io/timer.h"
@@ -16,7 +17,7 @@ namespace ronde {
 class CallHistory {
  public:
   // Of events and of connections each, the copies of other nodes included. At the design peak, a node's
-  // connections of 12 hours.
+  // connections of 12 hours. Repeated copies have the same capacity again.
   static constexpr size_t kCapacity = 20'000;
   static constexpr TimeDelta kRetention = 24h;
 
@@ -35,7 +36,10 @@ class CallHistory {
     Record record;
     // The node that is responsible for the entry's copy.
     NodeIdentity owner;
-    bool is_copied = false;
+    // On the owner, the node to which it has sent the copy.
+    std::optional<NodeIdentity> copy_holder;
+    // The entry was created here, and has never been copied.
+    bool is_new = false;
     RONDE_SERIALIZE(call_id, record)
   };
   template <typename Record>
@@ -43,24 +47,33 @@ class CallHistory {
     // Removes from `batch` what the log already has, and appends the rest with `owner`. Drops the oldest
     // entries beyond the capacity.
     void Append(std::vector<Entry<Record>>& batch, const NodeIdentity& owner);
-    // Returns the next entries of `self` without a copy, and marks them as copied.
-    std::vector<Entry<Record>> TakeBatch(const NodeIdentity& self);
-    // Makes the entries of `owner` uncopied entries of `self`.
-    void AdoptEntries(const NodeIdentity& owner, const NodeIdentity& self);
+    // Calls `copy_entry` for the next entries of `self` without a copy. It returns the copy's holder.
+    void CopyBatch(const NodeIdentity& self,
+                   const std::function<NodeIdentity(const Entry<Record>&)>& copy_entry);
+    void EraseDuplicates(std::vector<Entry<Record>>& batch) const;
+    // Makes the entries whose owner or holder is `revoked_node` uncopied entries of `self`.
+    void AdoptEntries(const NodeIdentity& revoked_node, const NodeIdentity& self);
 
     std::deque<Entry<Record>> entries;
     std::unordered_set<uint64_t> entry_hashes;
     size_t copy_index = 0;  // No earlier entry needs a copy.
   };
+  struct Store {
+    ExpiringLog disk_log;
+    Log<TimelineEvent> events;
+    Log<ConnectionReport> connections;
+  };
   struct CopyMessage;
 
+  Store& GetStore(const CopyMessage& batch);
   // Appends the entries of `batch` with `owner`, and leaves only the new ones in it.
   void AppendEntries(CopyMessage& batch, const NodeIdentity& owner);
   void StoreEntries(CopyMessage batch, const NodeIdentity& owner);
   void LoadEntries(ByteView record);
   void HandleCopy(const NodeIdentity& sender, CopyMessage message);
   void HandleNodeRevoked(const NodeIdentity& node);
-  void SelectBackup();
+  // Returns another node by the rendezvous hash of `key`, in another zone if possible.
+  std::optional<NodeIdentity> SelectHolder(std::string_view key) const;
   void SendCopies();
 
   Scheduler& scheduler_;
@@ -68,13 +81,16 @@ class CallHistory {
   Membership& membership_;
   const NodeIdentity self_;
   const std::function<std::vector<CallId>()> list_served_calls_;
-  Log<TimelineEvent> events_;
-  Log<ConnectionReport> connections_;
   std::optional<NodeIdentity> backup_;
+  std::set<NodeIdentity> copy_holders_;
   std::vector<CallId> copied_call_ids_;
-  // Of the nodes whose backup this is.
+  // Has each node that has sent copies, with the calls of those whose backup this is.
   std::map<NodeIdentity, std::vector<CallId>> served_calls_by_node_;
-  ExpiringLog disk_log_;
+  // The records that were created on this node, and the first copies of other nodes' records.
+  Store first_copies_;
+  // The copies that follow a revocation or a restart. They are surplus if the node returns with its disk, so
+  // they must not evict first copies.
+  Store repeated_copies_;
   Timer copy_timer_;
   Registration copy_handler_;
   Registration membership_observer_;
