@@ -13,3 +13,7 @@ bucket do not prove that it is the same one: an operator may have copied them, a
 
 No other evidence is available once the former address is silent. A marker object, entity tags, version IDs and modification times all survive a store's replication or a copy of its disks,
 after which the former store still has the objects.
+`ArchivedTombstonesDeleteInCopiedBucketThatReturns` is that second case: the nodes get the same responses as after a move, and must delete once the former store returns.
+
+**A second fix.** Such tombstones were never archived, so each deletion after a move kept a key in etcd for good, and retention could fill it. They now move to the archive
+like others, from where the sweep repeats their deletion. That test fails without this.

@@ -8,7 +8,7 @@ Cause: each node checks every recording on its disk after a restore, at a limite
 Fix: among recordings with equally many failed nodes, the newest goes first. Its time is part of its ID, so this reads nothing. Putting the urgent jobs first was
 rejected: every record copy without a ledger is urgent after a restore, and old ones can be many.
 
-What remains: a deletion of an old recording that followed the backup returns only when the queue reaches that recording.
+Deletions have [their own order](restore_returns_deleted_recording.md).
 
 Cost: 8 bytes per queued job. Test: `RestoreTest.ReturnsNewestRecordingBeforeMostOlderOnes`; without the fix, 2,800 of 3,000 older recordings return first.
 With the tester's script and 14,005 recordings, both gaps are now 4.4 s or less (one run).

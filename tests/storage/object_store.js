@@ -65,6 +65,7 @@ export class ObjectStore {
       `object_storage_credentials_file = "${path}"`,
       'object_storage_prefix = "meet"',
       "object_storage_drop_replicas = true",
+      "object_storage_drop_delay_s = 1",
     ].map((line) => `--node-setting=${line}`);
   }
 

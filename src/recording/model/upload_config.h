@@ -15,6 +15,9 @@ struct UploadConfig {
   bool should_drop_replicas = false;
   // Of all uploads of the node, and likewise of their verification. A node at the peak needs 13 Mbps.
   DataRate max_rate = DataRate::FromKbps(400'000);
+  // From an upload to the read that precedes the drop. A store can serve objects that it has not synced, and
+  // Linux writes dirty pages within about 35 s.
+  TimeDelta drop_delay = 60s;
 };
 
 }  // namespace ronde

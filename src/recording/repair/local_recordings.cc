@@ -90,19 +90,19 @@ Task<Result<std::set<RecordingId>>> LocalRecordings::ListStoredRecordings() {
   co_return recording_ids;
 }
 
-Task<Result<std::vector<RecordingId>>> LocalRecordings::SweepRecordCopies() {
-  const Result<std::vector<RecordCopy>> copies = co_await ListCopiesWithoutLedgers();
+Task<Result<std::vector<RecordCopy>>> LocalRecordings::SweepRecordCopies() {
+  Result<std::vector<RecordCopy>> copies = co_await ListCopiesWithoutLedgers();
   if (!copies) co_return copies.GetError();
-  std::vector<RecordingId> recording_ids;
-  for (const RecordCopy& copy : *copies) {
+  std::vector<RecordCopy> outdated_copies;
+  for (RecordCopy& copy : *copies) {
     if (copy.cluster_generation != context_.GetClusterGeneration()) {
-      recording_ids.push_back(copy.recording_id);
+      outdated_copies.push_back(std::move(copy));
     } else if (context_.scheduler.GetWallTime() - copy.write_time >= kMaxBackupAge) {
       spdlog::info("event=recording_record_copy_removed recording_id={} reason=expired", copy.recording_id);
       std::ignore = co_await record_files_.RemoveCopy(copy.recording_id);
     }
   }
-  co_return recording_ids;
+  co_return outdated_copies;
 }
 
 bool LocalRecordings::HandleRecordChange(const StoredRecording& recording) {

@@ -36,9 +36,9 @@ class LocalRecordings {
   bool HasListedDisk() const { return has_listed_disk_; }
   // Lists the recordings with a ledger or a copy of their record on the disk.
   Task<Result<std::set<RecordingId>>> ListStoredRecordings();
-  // Of the record copies without ledgers, it returns the IDs of those that predate a restore, and removes the
+  // Of the record copies without ledgers, it returns those that predate a restore, and removes the
   // others once they are old.
-  Task<Result<std::vector<RecordingId>>> SweepRecordCopies();
+  Task<Result<std::vector<RecordCopy>>> SweepRecordCopies();
   // Stores a record that another node has written. Returns true if it calls for a check.
   bool HandleRecordChange(const StoredRecording& recording);
 

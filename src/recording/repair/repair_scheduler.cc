@@ -91,12 +91,15 @@ Task<Status> RepairScheduler::SweepDisk() {
   }
   for (const auto& entry : recordings_.GetEntries()) ScheduleRoutineCheck(entry.first, kStartDelay);
   while (true) {
-    const Result<std::vector<RecordingId>> outdated_ids = co_await recordings_.SweepRecordCopies();
-    if (outdated_ids) {
-      for (const RecordingId& recording_id : *outdated_ids) ScheduleCheck(recording_id, 0s);
+    Result<std::vector<RecordCopy>> outdated_copies = co_await recordings_.SweepRecordCopies();
+    if (outdated_copies) {
+      for (const RecordCopy& copy : std::exchange(*outdated_copies, {})) {
+        ScheduleCheck(copy.recording_id, 0s);
+        jobs_.at(copy.recording_id).deletion_time = copy.record.deletion_time;
+      }
     }
     const WallTime next_time =
-        context_.scheduler.GetWallTime() + (outdated_ids ? kDiskSweepInterval : kStartDelay);
+        context_.scheduler.GetWallTime() + (outdated_copies ? kDiskSweepInterval : kStartDelay);
     while (context_.scheduler.GetWallTime() < next_time) co_await SleepFor(context_.scheduler, kStartDelay);
   }
 }
@@ -181,7 +184,10 @@ void RepairScheduler::StartJobs(Queue& queue) {
 
   std::vector<RecordingId> recording_ids;
   while (!queue.jobs.empty() && recording_ids.size() < 4 * queue.max_running_count) {
-    recording_ids.push_back(queue.jobs.extract(queue.jobs.begin()).value().recording_id);
+    const bool is_deletion_next = recording_ids.size() % 2 == 1 && queue.jobs.rbegin()->deletion_time;
+    const auto job = is_deletion_next || queue.jobs.begin()->deletion_time ? std::prev(queue.jobs.end())
+                                                                           : queue.jobs.begin();
+    recording_ids.push_back(queue.jobs.extract(job).value().recording_id);
     // This attempt covers the requests so far.
     jobs_.at(recording_ids.back()).due_time.reset();
   }
@@ -205,7 +211,8 @@ Task<std::vector<Result<StoredRecording>>> RepairScheduler::ReadRecords(
 }
 
 RepairScheduler::JobKey RepairScheduler::MakeJobKey(const RecordingId& recording_id) const {
-  return {-CountFailedNodes(recording_id), -GetCreationTime(recording_id).time_since_epoch(), recording_id};
+  return {jobs_.at(recording_id).deletion_time, -CountFailedNodes(recording_id),
+          -GetCreationTime(recording_id).time_since_epoch(), recording_id};
 }
 
 int RepairScheduler::CountFailedNodes(const RecordingId& recording_id) const {

@@ -23,7 +23,8 @@ class ObjectDeletionTest : public testing::Test {
   }
 
   simulation::SimulatedBucket former_bucket;
-  RecordingCluster cluster{4, 1, {}, UploadConfig{"prefix/", true}};
+  RecordingCluster cluster{
+      4, 1, {}, UploadConfig{.key_prefix = "prefix/", .should_drop_replicas = true, .drop_delay = 0s}};
   simulation::SimulatedWorld& world = cluster.GetWorld();
   simulation::SimulatedBucket& bucket = cluster.GetBucket();
 };
@@ -58,6 +59,24 @@ TEST_F(ObjectDeletionTest, ReadsFromNewAddressOfSameBucket) {
   world.RunFor(30s);
   EXPECT_THAT(bucket.objects, IsEmpty());
   ExpectKnownIssue("OP-12", cluster.GetCounter("recording_object_deletion_failures") == 0);
+}
+
+// Until the former store returns, the nodes get the same responses as in the previous test.
+TEST_F(ObjectDeletionTest, ArchivedTombstonesDeleteInCopiedBucketThatReturns) {
+  std::vector<RecordingId> ids(20);
+  for (RecordingId& id : ids) id = UploadRecording("call");
+  former_bucket = bucket;
+  former_bucket.is_available = false;
+  bucket.other_buckets[std::exchange(bucket.url, "https://new-address/bucket")] = &former_bucket;
+  for (const RecordingId& id : ids) DeleteRecording(id);
+  cluster.StepWallClocks(8 * 24h);
+  world.RunFor(60s);
+  EXPECT_THAT(bucket.objects, IsEmpty());
+  EXPECT_EQ(world.GetMetadataService().ReadRange({"recordings/call/", true}).size(), 0);
+  former_bucket.is_available = true;
+  world.RunFor(60s);
+  EXPECT_THAT(former_bucket.objects, IsEmpty());
+  EXPECT_EQ(cluster.GetCounter("recording_records_restored"), 0);
 }
 
 TEST_F(ObjectDeletionTest, DeniedDeletionIsReportedAndBlocksNoOther) {

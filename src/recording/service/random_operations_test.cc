@@ -58,7 +58,11 @@ class RandomOperationTest : public testing::TestWithParam<uint64_t> {
     }
   }
 
-  RecordingCluster cluster{kNodeCount, GetParam(), {}, UploadConfig{"prefix/", GetParam() % 2 == 0}};
+  RecordingCluster cluster{
+      kNodeCount,
+      GetParam(),
+      {},
+      UploadConfig{.key_prefix = "prefix/", .should_drop_replicas = GetParam() % 2 == 0, .drop_delay = 0s}};
   simulation::SimulatedWorld& world = cluster.GetWorld();
   simulation::RandomSource random{GetParam()};
   std::vector<std::vector<MetadataEntry>> backups = {cluster.SaveBackup()};

@@ -101,11 +101,8 @@ Task<Status> SweepRange(RecordingContext& context, UploadScheduler* uploads, Cat
         now - *stored.record.stop_time >= kMaxStopDuration)
       context.messenger.Send(context.GetSelfId(), CheckRecordingMessage{stored.id});
     const std::optional<WallTime>& deletion_time = stored.record.deletion_time;
-    if (deletion_time && stored.record.upload) {
-      uploaded_tombstones.push_back(stored);
-      continue;
-    }
-    bool is_removable = deletion_time && now - *deletion_time >= kMinTombstoneAge;
+    if (deletion_time && stored.record.upload) uploaded_tombstones.push_back(stored);
+    bool is_removable = deletion_time && !stored.record.upload && now - *deletion_time >= kMinTombstoneAge;
     if (is_removable) is_removable = co_await AreFilesDeleted(context, stored);
     if (is_removable) {
       purge_time = now - kMinTombstoneAge;

@@ -132,6 +132,23 @@ TEST_F(RestoreTest, ReturnsNewestRecordingBeforeMostOlderOnes) {
   EXPECT_LT(std::ranges::count_if(older_ids, is_in_catalog), std::ssize(older_ids) / 2);
 }
 
+TEST_F(RestoreTest, ReturnsDeletionOfOldestRecordingBeforeMostNewerOnes) {
+  const RecordingId deleted_id = CreateStoppedRecording().summary.id;
+  backup = cluster.SaveBackup();
+  DeleteRecording(deleted_id);
+  constexpr int kNewerCount = 3000;
+  for (int index = 0; index < kNewerCount; ++index)
+    cluster.StartRecording(0, "daily-" + std::to_string(index));
+  world.RunFor(1s);
+  cluster.RestoreBackup(backup);
+  const auto is_deleted = [&] {
+    return DecodeEntry(world.GetMetadataService().ReadRange({GetRecordKey(deleted_id)}).at(0))
+        ->record.deletion_time.has_value();
+  };
+  ASSERT_TRUE(world.RunUntil(is_deleted, 60s));
+  EXPECT_LT(world.GetMetadataService().ReadRange({"recordings/daily-", true}).size(), kNewerCount / 2);
+}
+
 TEST_F(RestoreTest, ReservesLedgerOfWhichOnlyFilesRemain) {
   const RecordingId id = cluster.StartRecording(0);
   // As release 0.2.0 stored a recording without segments.
@@ -366,7 +383,8 @@ TEST_P(DiskImageTest, ImagesOfAllReplicasDoNotReturnDeletedRecording) {
 }
 
 TEST(UploadRestoreTest, KeepsEveryLedgerOfRecordingWhoseReplicasWereDropped) {
-  RecordingCluster cluster(6, 1, {}, UploadConfig{"prefix/", true});
+  RecordingCluster cluster(
+      6, 1, {}, UploadConfig{.key_prefix = "prefix/", .should_drop_replicas = true, .drop_delay = 0s});
   const RecordingId id = cluster.StartRecording(0);
   for (const size_t writer : {1, 2}) {
     cluster.StopEncoders(1);

@@ -15,8 +15,11 @@ class UploadTest : public testing::Test {
  protected:
   static constexpr size_t kNodeCount = 6;
 
-  explicit UploadTest(bool should_drop_replicas = true, uint64_t seed = 1)
-      : cluster(kNodeCount, seed, 48h, UploadConfig{"prefix/", should_drop_replicas}) {
+  explicit UploadTest(bool should_drop_replicas = true, uint64_t seed = 1, TimeDelta drop_delay = 0s)
+      : cluster(kNodeCount, seed, 48h,
+                UploadConfig{.key_prefix = "prefix/",
+                             .should_drop_replicas = should_drop_replicas,
+                             .drop_delay = drop_delay}) {
     cluster.StartEncoder(1, id);
     world.RunFor(5s);
     cluster.RestartNode(1);
@@ -310,10 +313,55 @@ TEST_F(ForgottenUploadTest, IncompleteAttemptNeitherDeletesNorReplacesIt) {
   cluster.ExpectValidTimeline(0, expected_timeline);
 }
 
-TEST_F(UploadTest, StoreThatLosesUnsyncedObjectsLosesRecording) {
-  StopRecording();
-  world.RunFor(5s);
-  ASSERT_THAT(bucket.objects, SizeIs(3));
+class DelayedDropTest : public UploadTest {
+ protected:
+  DelayedDropTest() : UploadTest(true, 1, UploadConfig().drop_delay) {
+    StopRecording();
+    world.RunFor(5s);
+    EXPECT_THAT(bucket.objects, SizeIs(3));
+  }
+};
+
+TEST_F(DelayedDropTest, AnnouncesAtOnceAndDropsReplicasAfterDelay) {
+  EXPECT_TRUE(ReadRecord().upload.value().is_announced);
+  const uint64_t request_count = bucket.request_count;
+  world.RunFor(50s);
+  cluster.ExpectThreeCopies(0, id);
+  EXPECT_EQ(bucket.request_count, request_count);
+  for (size_t index = 0; index < kNodeCount; ++index)
+    EXPECT_EQ(cluster.GetService(index).CountPendingUploads(), 0);
+  world.RunFor(10s);
+  ExpectOnlyUploadedCopy();
+  EXPECT_EQ(cluster.GetCounter("recording_uploads"), 1);
+}
+
+TEST_F(DelayedDropTest, RepeatsUploadWhenStoreLosesUnsyncedObjects) {
+  bucket.objects.clear();
+  world.RunFor(200s);
+  EXPECT_EQ(cluster.VerifyRecording(0, id).corrupt_copy_count, 0);
+  ExpectOnlyUploadedCopy();
+}
+
+TEST_F(DelayedDropTest, RepeatedUploadHasItsOwnDelay) {
+  bucket.objects.clear();
+  ASSERT_TRUE(world.RunUntil([&] { return cluster.GetCounter("recording_uploads") == 2; }, 200s));
+  world.RunFor(50s);
+  bucket.objects.clear();
+  world.RunFor(200s);
+  ExpectOnlyUploadedCopy();
+}
+
+TEST_F(DelayedDropTest, RestartsAndClockStepDoNotShortenDelay) {
+  cluster.StepWallClocks(1h);
+  for (size_t index = 0; index < kNodeCount; ++index) cluster.RestartNode(index);
+  world.RunFor(50s);
+  bucket.objects.clear();
+  world.RunFor(200s);
+  ExpectOnlyUploadedCopy();
+}
+
+TEST_F(DelayedDropTest, StoreThatLosesObjectsAfterDelayLosesRecording) {
+  world.RunFor(UploadConfig().drop_delay + 5s);
   bucket.objects.clear();
   world.RunFor(200s);
   ExpectKnownIssue("1.4", cluster.VerifyRecording(0, id).corrupt_copy_count == 0);
@@ -333,6 +381,24 @@ TEST_F(UploadTest, VerificationThatOverlapsDropOfReplicasFindsNoLoss) {
   world.RunFor(5s);
   EXPECT_FALSE(HasReplicas());
   EXPECT_EQ(intact_count, request_count);
+}
+
+class UnclaimedUploadTest : public UploadTest {
+ protected:
+  // All nodes crash between the creation of the multipart upload and its claim.
+  UnclaimedUploadTest() {
+    bucket.latency = 1s;
+    StopRecording();
+    EXPECT_TRUE(world.RunUntil([&] { return !bucket.uploads.empty(); }, 20s));
+    for (size_t index = 0; index < kNodeCount; ++index) cluster.RestartNode(index);
+    EXPECT_FALSE(ReadRecord().upload);
+    bucket.latency = 10ms;
+  }
+};
+
+TEST_F(UnclaimedUploadTest, NextAttemptAbortsIt) {
+  world.RunFor(90s);
+  ExpectOnlyUploadedCopy();
 }
 
 TEST_F(UploadTest, DeletionReachesStoreThatWasDown) {

@@ -136,7 +136,9 @@ void UploadScheduler::HandleRecord(const StoredRecording& recording, bool has_le
 }
 
 size_t UploadScheduler::CountPendingUploads() const {
-  return std::ranges::count_if(jobs_, [](const auto& entry) { return entry.second.rank == 0; });
+  const Timestamp now = recording_context_.scheduler.GetNow();
+  return std::ranges::count_if(
+      jobs_, [&](const auto& entry) { return entry.second.rank == 0 && entry.second.drop_time <= now; });
 }
 
 void UploadScheduler::SetDueTime(const RecordingId& recording_id, Job& job, Timestamp due_time) {
@@ -182,6 +184,9 @@ void UploadScheduler::FinishJob(const RecordingId& recording_id, const Result<Ou
     ++job.total_failure_count;
     SetDueTime(recording_id, job,
                scheduler.GetNow() + AddJitter(kJobRetryPolicy.GetMaxDelay(job.failure_count), scheduler));
+  } else if (*outcome == Outcome::kDropDelayed) {
+    backoff_.Reset();
+    SetDueTime(recording_id, job, job.drop_time);
   } else if (*outcome == Outcome::kClaimedElsewhere || job.has_new_work) {
     if (*outcome == Outcome::kDone) backoff_.Reset();
     // The failure of the other node is reported as a record, which lowers the rank.
@@ -201,19 +206,16 @@ Task<Result<UploadScheduler::Outcome>> UploadScheduler::RunJob(RecordingId recor
   const Result<bool> should_upload = co_await ShouldUpload(*stored);
   if (!should_upload) co_return should_upload.GetError();
   if (!*should_upload) {
-    const Status status = co_await FinishUpload(*stored);
-    if (status) co_return Outcome::kDone;
-    if (status.GetError().code != ErrorCode::kDataCorrupted) co_return status.GetError();
+    const Result<Outcome> outcome = co_await FinishUpload(*stored);
+    if (outcome || outcome.GetError().code != ErrorCode::kDataCorrupted) co_return outcome;
     spdlog::warn("event=recording_upload_lost recording_id={} error={:?}", recording_id,
-                 status.GetError().message);
+                 outcome.GetError().message);
   }
   if (IsClaimedElsewhere(stored->record)) co_return Outcome::kClaimedElsewhere;
   stored = co_await UploadRecording(*stored);
   if (!stored && stored.GetError().code == ErrorCode::kConflict) co_return Outcome::kClaimedElsewhere;
   if (!stored) co_return stored.GetError();
-  const Status status = co_await FinishUpload(*stored);
-  if (!status) co_return status.GetError();
-  co_return Outcome::kDone;
+  co_return co_await FinishUpload(*stored);
 }
 
 Task<Result<bool>> UploadScheduler::ShouldUpload(StoredRecording recording) {
@@ -250,7 +252,10 @@ Task<Status> UploadScheduler::DeleteEarlierAttempts(StoredRecording recording) {
     const Status status = co_await DeleteObjects(context_.store, recording, attempt, attempt);
     if (!status) co_return status;
   }
-  co_return kOk;
+  // A node that failed before its claim, or that got no response, has left an upload of the copy's key.
+  const ObjectKeys keys(recording.id, upload, upload.copy->attempt);
+  const std::string any_upload;
+  co_return co_await context_.CallStore<std::monostate>(&ObjectStore::AbortUploads, keys.video, any_upload);
 }
 
 Task<Result<StoredRecording>> UploadScheduler::UploadRecording(StoredRecording recording) {
@@ -317,34 +322,39 @@ Task<Result<StoredRecording>> UploadScheduler::UploadRecording(StoredRecording r
   co_return released;
 }
 
-Task<Status> UploadScheduler::FinishUpload(StoredRecording recording) {
-  if (!NeedsFinish(recording.record)) co_return kOk;
+Task<Result<UploadScheduler::Outcome>> UploadScheduler::FinishUpload(StoredRecording recording) {
+  if (!NeedsFinish(recording.record)) co_return Outcome::kDone;
   const UploadedCopy copy = *recording.record.upload->copy;
   if (!recording.record.upload->is_announced) {
     Channel<Status> announcements;
     announce_(recording.id, copy, announcements.CreateCallback());
     Status status = co_await announcements.Receive();
     if (status) status = co_await DeleteEarlierAttempts(recording);
-    if (!status) co_return status;
+    if (!status) co_return status.GetError();
     recording_context_.counters.Increment("recording_uploads");
     spdlog::info("event=recording_uploaded recording_id={} location={} byte_count={}", recording.id,
                  copy.location, copy.byte_count);
   }
-  // Any time may have passed since the read-back, so the objects may be gone by now.
-  const bool should_drop = CanDropReplicas(recording.record);
+  const Timestamp now = recording_context_.scheduler.GetNow();
+  const bool can_drop = CanDropReplicas(recording.record);
+  Job& job = jobs_.at(recording.id);
+  if (can_drop && std::exchange(job.observed_attempt, copy.attempt) != copy.attempt)
+    job.drop_time = now + context_.config.drop_delay;
+  const bool should_drop = can_drop && now >= job.drop_time;
   Status verification = kOk;
   if (should_drop) verification = co_await VerifyObjects(context_, recording);
-  if (!verification && recording.record.upload->is_announced) co_return verification;
+  if (!verification && recording.record.upload->is_announced) co_return verification.GetError();
   const RecordingCatalog::Mutation finish = [&](RecordingRecord& record) -> Result<Change> {
     if (!NeedsFinish(record) || record.upload->copy->attempt != copy.attempt) return Change::kNone;
-    record.upload->is_announced = true;
+    if (std::exchange(record.upload->is_announced, true) && !should_drop) return Change::kNone;
     if (should_drop && verification && CanDropReplicas(record)) record.DropReplicas();
     return Change::kWrite;
   };
   const Result<StoredRecording> stored =
       co_await recording_context_.catalog.UpdateRecording(recording.id, finish);
   if (!stored) co_return stored.GetError();
-  co_return verification;
+  if (!verification) co_return verification.GetError();
+  co_return can_drop && !should_drop ? Outcome::kDropDelayed : Outcome::kDone;
 }
 
 Task<Status> UploadScheduler::RemoveObjects(StoredRecording tombstone) {

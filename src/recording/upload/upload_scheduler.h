@@ -13,8 +13,9 @@ namespace ronde {
 //   1. Claim the next attempt number, by compare-and-swap.
 //   2. Write the attempt's objects, and read them back.
 //   3. Record the copy, if the claim still holds.
-//   4. Queue the webhook, and delete the objects of earlier attempts.
-//   5. Record that. If the operator wants it, read the objects once more and drop the replicas.
+//   4. Queue the webhook, and delete the objects of earlier attempts and the uploads that got no claim.
+//   5. Record that. With `should_drop_replicas`, wait for `drop_delay`, read the objects once more and drop
+//   the replicas.
 class UploadScheduler {
  public:
   // Calls back with success once the webhook can no longer be lost.
@@ -40,8 +41,11 @@ class UploadScheduler {
     int total_failure_count = 0;
     bool is_running = false;
     bool has_new_work = false;  // As of the last record that arrived while it ran.
+    // `drop_delay` after this node first read the copy of `observed_attempt` in the record.
+    Timestamp drop_time = Timestamp::min();
+    uint32_t observed_attempt = 0;
   };
-  enum class Outcome : uint8_t { kDone, kClaimedElsewhere };
+  enum class Outcome : uint8_t { kDone, kClaimedElsewhere, kDropDelayed };
 
   // The fewest failures go first, and then the latest recording, so no number of failing jobs delays a new
   // one.
@@ -69,7 +73,7 @@ class UploadScheduler {
   // Steps 1 to 3. kConflict means that another node has the claim.
   Task<Result<StoredRecording>> UploadRecording(StoredRecording recording);
   // Steps 4 and 5. kDataCorrupted means that the store has lost or changed the copy.
-  Task<Status> FinishUpload(StoredRecording recording);
+  Task<Result<Outcome>> FinishUpload(StoredRecording recording);
 
   UploadContext context_;
   RecordingContext& recording_context_;

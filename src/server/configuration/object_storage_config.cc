@@ -54,6 +54,8 @@ std::optional<S3Config> ReadObjectStorageConfig(TomlReader& reader, const std::f
                          "must be a relative path of letters, digits, '_', '-' and '.'");
   if (!upload.key_prefix.empty() && !upload.key_prefix.ends_with('/')) upload.key_prefix += '/';
   upload.should_drop_replicas = reader.ReadBoolean("object_storage_drop_replicas", false);
+  upload.drop_delay =
+      1s * reader.ReadInteger("object_storage_drop_delay_s", 0, 86'400, upload.drop_delay / 1s);
   upload.max_rate = DataRate::FromKbps(
       1000 * reader.ReadInteger("object_storage_max_mbps", 1, 100'000, upload.max_rate.GetKbps() / 1000));
   return config;

@@ -64,6 +64,10 @@ TEST_F(ProcessConfigTest, ReadsObjectStorageAndKeepsReplicasByDefault) {
   EXPECT_EQ(config.object_storage->secret_access_key, "b");
   EXPECT_EQ(config.node.upload.key_prefix, "a/b/");
   EXPECT_FALSE(config.node.upload.should_drop_replicas);
+  EXPECT_EQ(config.node.upload.drop_delay, 60s);
+  EXPECT_EQ(load_config("https://s3.example.com/bucket", "object_storage_drop_delay_s = 900")
+                ->node.upload.drop_delay,
+            15min);
   for (const char* url :
        {"http://s3.example.com/bucket", "s3://bucket", "https://s3.example.com/bucket/prefix", "bucket"})
     EXPECT_THAT(load_config(url).GetError().message, HasSubstr("object_storage_url")) << url;

@@ -1,0 +1,12 @@
+# A multipart upload without a claim was never aborted
+
+A model tester suspected it from the code, and a simulation confirmed it.
+
+**Cause.** A node creates the multipart upload before it claims the attempt. If it crashes in between, or gets no response, the next uploader uses the same number, and aborted only the uploads of earlier numbers.
+The upload has no parts.
+
+**Fix.** Before an upload is marked as announced, the other multipart uploads of its key are aborted. None of them can get that claim any more.
+
+**Cost.** One listing per upload.
+
+**Test.** `UnclaimedUploadTest`, which fails without the fix.
