@@ -1,8 +1,23 @@
 # 3.6: a node cannot register while etcd is full
 
-Known from the list of limits. **It is open, and no fix was tried.** A node's incarnation is the revision of its registration, and etcd at its quota refuses that write. `FullMetadataStoreTest` shows it as an expected failure.
+Known from the list of limits. **It is open.** A node's incarnation is the revision of its registration, and etcd at its quota refuses that write. `FullMetadataStoreTest` shows it as an expected failure.
 
 The list also said that a node that never returns keeps its tombstones in etcd. They move to the archive like other records, as `RecordingSweeperTest.TombstonesOfNodeThatNeverReturnsLeaveTheMetadataStore` shows.
 
 At its quota etcd accepts only reads and deletions, and the other nodes learn of a node only from its record. Reusing the old record would give two processes one
-incarnation, which fences and epochs rely on being unique. A fix must keep etcd below its quota, by refusing other writes earlier; not tried.
+incarnation, which fences and epochs rely on being unique.
+
+**Tried: a reserve that a starting node deletes.** By hand, on etcd 3.4.23 with a quota of 16 MiB, of which four keys held 4 MB:
+
+| After | A write of one byte |
+|---|---|
+| The alarm | Refused, also for an existing key; so is a lease |
+| Disarming the alarm | Refused |
+| Deleting the reserve, and disarming | Refused |
+| Compacting too | Refused |
+| Defragmenting too | Accepted |
+
+The quota counts the file's size, so only a defragmentation helps. It blocks each member while it runs, and the compaction before it cancels the watches that lag. A node must not do that
+to a running cluster on its own, so this stays the runbook's step, and no code was written.
+
+Refusing other writes below the quota would not help against another client's keys or missing compaction; not tried.
