@@ -6,6 +6,7 @@ Found by a model tester; a regression of CORE-38 and CLIENT-16. A call was ended
 
 **Fix.** The merge keeps the first creation after the last end, and the time of a readmission that the restore had undone. The last end includes `repeated_end_time`; the merge used to undo such an end.
 
-**Open.** A new removal and readmission that both precede the merge look like a repetition, if the restore had undone a readmission of that identity. Its session since that readmission can then resume. A fix needs the removal's time, and was not tried. `KnownIssueTest.RemovalAndReadmissionBeforeTheMergeOfARestoreEndTheSession` is expected to fail.
+**A new removal.** A removal and a readmission that both preceded the merge looked like a repetition, so the removed session could resume. The settings now keep the time of each identity's last removal,
+under a 32-bit hash to bound their size. `SettingsRequestTest.RemovalAndReadmissionBeforeTheMergeOfARestoreEndTheSession` fails without that. On real nodes the case holds, but the old program held too in its one run.
 
 **Tests.** The three `CallSettingsTest.Merge*` fail without the fix. Both of the tester's cases hold.

@@ -1,5 +1,6 @@
 #include "call/protocol/call_settings.h"
 
+#include "base/hash.h"
 #include "call/protocol/pin_identity.h"
 
 namespace ronde {
@@ -13,6 +14,10 @@ Error MakeEvictionError(DepartureReason reason) {
   return {ErrorCode::kPermissionDenied, reason == DepartureReason::kRemoved
                                             ? "this participant was removed from the call"
                                             : "the call has ended"};
+}
+
+uint32_t CallSettings::HashIdentity(std::string_view identity) {
+  return static_cast<uint32_t>(ComputeHash(AsBytes(identity)));
 }
 
 std::optional<DepartureReason> CallSettings::FindEviction(const Participant& participant,
@@ -64,10 +69,14 @@ bool CallSettings::MergeCopy(const CallSettings& copy) {
   pin_removal_times.insert(copy.pin_removal_times.begin(), copy.pin_removal_times.end());
   for (const auto& [identity, time] : copy.readmission_times) {
     WallTime& own_time = readmission_times[identity];
+    const auto removal = removal_times.find(HashIdentity(identity));
+    const bool has_later_removal = removal != removal_times.end() && removal->second > time;
     // The repetition of a readmission that the restore had undone must remove no session.
-    const bool is_repeated = time > known_change_time && own_time > copy.change_time;
+    const bool is_repeated = time > known_change_time && own_time > copy.change_time && !has_later_removal;
     own_time = is_repeated ? time : std::max(own_time, time);
   }
+  for (const auto& [hash, time] : copy.removal_times)
+    removal_times[hash] = std::max(removal_times[hash], time);
   for (const auto& [identity, kinds] : copy.muted_kinds_by_identity)
     muted_kinds_by_identity[identity].insert(kinds.begin(), kinds.end());
   if (!layout) layout = copy.layout;

@@ -43,8 +43,11 @@ struct CallSettings {
   std::map<std::string, WallTime> pin_removal_times;
   // By identity. Its earlier sessions stay removed, also on a node that never had the removal's version.
   std::map<std::string, WallTime> readmission_times;
+  // The last request to remove each of `removed_identities` and `readmission_times`, by `HashIdentity`.
+  std::map<uint32_t, WallTime> removal_times;
   Bytes unknown_fields;
 
+  static uint32_t HashIdentity(std::string_view identity);
   // The recordings that were started until then must stop.
   std::optional<WallTime> GetLastEndTime() const { return std::max(end_time, repeated_end_time); }
   std::optional<DepartureReason> FindEviction(const Participant& participant, WallTime now) const;
@@ -57,7 +60,7 @@ struct CallSettings {
   bool operator==(const CallSettings&) const = default;
   RONDE_SERIALIZE(version, expiry_time, creation_time, has_ended, end_time, removed_identities,
                   muted_kinds_by_identity, layout, repeated_end_time, change_time, change_generation,
-                  inherited_change_time, pin_removal_times, readmission_times)
+                  inherited_change_time, pin_removal_times, readmission_times, removal_times)
 };
 
 }  // namespace ronde

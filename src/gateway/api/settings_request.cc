@@ -21,8 +21,12 @@ constexpr TimeDelta kDefaultTtl = 24h;
 // Readmissions share the capacity of the removals, and the oldest is dropped first.
 void LimitReadmissions(CallSettings& settings) {
   auto& times = settings.readmission_times;
-  while (!times.empty() && times.size() + settings.removed_identities.size() > kMaxRestrictedIdentityCount)
-    times.erase(std::ranges::min_element(times, {}, [](const auto& entry) { return entry.second; }));
+  while (!times.empty() && times.size() + settings.removed_identities.size() > kMaxRestrictedIdentityCount) {
+    const auto oldest = std::ranges::min_element(times, {}, [](const auto& entry) { return entry.second; });
+    if (!settings.removed_identities.contains(oldest->first))
+      settings.removal_times.erase(CallSettings::HashIdentity(oldest->first));
+    times.erase(oldest);
+  }
 }
 
 Error MakeFieldError(std::string_view name, std::string_view expectation) {
@@ -101,6 +105,7 @@ Status SettingsRequest::ApplyTo(CallSettings& settings, WallTime now) const {
       break;
     case SettingsAction::kRemove:
       settings.removed_identities.insert(identity);
+      settings.removal_times[CallSettings::HashIdentity(identity)] = now;
       if (ReadCallerHash(identity)) settings.pin_removal_times.try_emplace(identity, now);
       break;
     case SettingsAction::kReadmit:
