@@ -8,6 +8,11 @@ Found by a model tester. A room entered with the revoked PIN, and a PIN that was
 
 **Tests.** `SipRestoreTest.KeepsIssuesAndRevocationsOfShortPins` and `RestartDoesNotReturnPinThatWasRevokedAfterTheRestore`. The tester's script holds.
 
-**Cost and limits.** A revocation takes one more read. After a restore, each registration repeats the node's earlier changes until they expire. The answer does not wait for the disks, and a revoked PIN works until one of its three nodes has registered.
+**Cost and limits.** A revocation takes one more read. After a restore, each registration repeats the node's earlier changes until they expire. A revoked PIN works until one of its three nodes has registered.
 
-**Open.** A revocation after the backup is lost if it reaches no log: a node of 0.2.0 took it, or the three nodes crashed within 0.5 s. No fix was attempted. The expected failure is `SipRestoreTest.KeepsRevocationThatIsNeitherInTheBackupNorInALog`. FIX-32 covers one before the backup.
+**A crash after the response.** The response did not wait for the logs, so a crash of the three nodes within 0.5 s lost the change. It now waits for three syncs, and asks the next node for each that
+takes over 1 s. A revocation that no node has synced answers 503. `SipRestoreTest.KeepsChangesOfPinsIfAllNodesCrashRightAfterTheResponse` and `RevocationThatNoDiskHasIsNotConfirmed` fail without this,
+as does the first case on real nodes.
+
+**Open.** A node of 0.2.0 revokes a PIN only in etcd, so no node has a record that outlasts the restore. The expected failure is `SipRestoreTest.KeepsRevocationThatIsNeitherInTheBackupNorInALog`.
+FIX-32 covers a revocation before the backup.

@@ -125,6 +125,26 @@ TEST_F(SipRestoreTest, KeepsIssuesAndRevocationsOfShortPins) {
   ExpectAdmission(kept_pin, "kept", true);
 }
 
+TEST_F(SipRestoreTest, KeepsChangesOfPinsIfAllNodesCrashRightAfterTheResponse) {
+  const std::string revoked_pin = IssuePin("revoked");
+  SaveBackup();
+  const std::string issued_pin = IssuePin("issued");
+  for (int index = 0; index < kNodeCount; ++index) cluster_.GetNodeHost(index).GetDisk().SetLatency(200ms);
+  RequestJson("DELETE", "/v1/sip/pins/" + revoked_pin);
+  for (int index = 0; index < kNodeCount; ++index) cluster_.GetNodeHost(index).GetDisk().SetLatency(1ms);
+  RestartAllNodes();
+  RestoreBackup();
+  ExpectAdmission(revoked_pin, "revoked", false);
+  ExpectAdmission(issued_pin, "issued", true);
+}
+
+TEST_F(SipRestoreTest, RevocationThatNoDiskHasIsNotConfirmed) {
+  const std::string pin = IssuePin("call");
+  for (int index = 0; index < kNodeCount; ++index) cluster_.GetNodeHost(index).GetDisk().SetLatency(3s);
+  RequestJson("DELETE", "/v1/sip/pins/" + pin, "", 503);
+  ExpectAdmission(pin, "call", false);
+}
+
 TEST_F(SipRestoreTest, KeepsRevocationThatIsOnlyInTheBackup) {
   const std::string pin = IssuePin("call");
   RevokePinWithoutLog();

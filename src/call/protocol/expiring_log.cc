@@ -14,6 +14,8 @@ namespace {
 constexpr uint8_t kFormatVersion = 1;
 // Bounds the syncs, which compete with those of segments.
 constexpr TimeDelta kWriteSpacing = 500ms;
+// Likewise, after a record whose sync a request has waited for.
+constexpr TimeDelta kAwaitedWriteSpacing = 20ms;
 constexpr TimeDelta kLoadPollInterval = 50ms;
 constexpr TimeDelta kRetryDelay = 3s;
 // A file is removed when its last record expires, and is decoded in one task.
@@ -36,9 +38,11 @@ ExpiringLog::ExpiringLog(Scheduler& scheduler, Disk& disk, std::string extension
   tasks_.AddTask(LoadFiles());
 }
 
-void ExpiringLog::AppendRecord(Bytes data, WallTime expiry_time) {
+void ExpiringLog::AppendRecord(Bytes data, WallTime expiry_time, std::function<void()> on_synced) {
   if (unwritten_batch_.records.size() >= kMaxUnwrittenCount) return;
   unwritten_batch_.records.push_back({std::move(data), expiry_time});
+  if (on_synced)
+    sync_callbacks_[synced_record_count_ + unwritten_batch_.records.size()] = std::move(on_synced);
   if (!std::exchange(is_writing_, true)) tasks_.AddTask(WriteBatches());
 }
 
@@ -121,9 +125,14 @@ Task<bool> ExpiringLog::WriteBatches() {
     if (status) {
       files_[file_name].size += size;
       records.erase(records.begin(), records.begin() + record_count);
+      synced_record_count_ += record_count;
     }
     RemoveOldFiles();
-    const TimeDelta delay = status ? kWriteSpacing : kRetryDelay;
+    TimeDelta delay = status ? kWriteSpacing : kRetryDelay;
+    while (!sync_callbacks_.empty() && sync_callbacks_.begin()->first <= synced_record_count_) {
+      sync_callbacks_.extract(sync_callbacks_.begin()).mapped()();
+      delay = kAwaitedWriteSpacing;
+    }
     co_await SleepFor(scheduler_, delay);
   }
   is_writing_ = false;

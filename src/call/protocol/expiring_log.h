@@ -20,7 +20,8 @@ class ExpiringLog {
               std::function<void(ByteView)> on_record);
 
   // The record is durable within about 0.5 s. It is dropped if too many wait for a disk that fails.
-  void AppendRecord(Bytes data, WallTime expiry_time);
+  // `on_synced` runs once the record is durable, and shortens the wait of the next one.
+  void AppendRecord(Bytes data, WallTime expiry_time, std::function<void()> on_synced = {});
   // True until each file was read once. One that failed is read again later.
   bool IsLoading() const { return is_loading_; }
 
@@ -56,6 +57,9 @@ class ExpiringLog {
   std::map<std::string, File> files_;  // Those that were read or written.
   uint64_t last_file_number_ = 0;
   Batch unwritten_batch_;
+  uint64_t synced_record_count_ = 0;
+  // By the `synced_record_count_` at which each is due.
+  std::map<uint64_t, std::function<void()>> sync_callbacks_;
   bool is_writing_ = false;
   std::string file_name_;  // Empty if the next batch starts a file.
   Timestamp rotation_time_;

@@ -15,10 +15,11 @@ class PinChangeLog {
   PinChangeLog(Scheduler& scheduler, Messenger& messenger, Membership& membership,
                MetadataStore& metadata_store, Disk& disk);
 
-  // Does not wait for the disks.
-  void AddChange(const PinChange& change);
+  // `callback` runs once three nodes have synced the change, or else within 2 s. It fails if none has.
+  void AddChange(const PinChange& change, std::function<void(Status)> callback);
 
  private:
+  Task<Status> SyncChange(PinChange change);
   void LoadRecord(ByteView record);
   Task<bool> RepeatChanges();
 

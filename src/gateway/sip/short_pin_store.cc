@@ -77,7 +77,7 @@ std::string DerivePin(ByteView seed, size_t digit_count, std::string_view token_
 }  // namespace
 
 ShortPinStore::ShortPinStore(Scheduler& scheduler, MetadataStore& metadata_store, KeyRing token_key,
-                             uint32_t cluster_generation, std::function<void(const PinChange&)> on_change)
+                             uint32_t cluster_generation, ChangeHandler on_change)
     : scheduler_(scheduler),
       metadata_store_(metadata_store),
       token_key_(std::move(token_key)),
@@ -122,12 +122,16 @@ void ShortPinStore::StorePin(const PinRequest& request, WallTime expiry_time, in
       std::move(transaction),
       guard_.Bind([=, this, callback = std::move(callback)](const Result<MetadataResponse>& response) {
         // After an unknown outcome, a repeated request can return this PIN.
-        if (response ? response->conditions_held : response.GetError().code != ErrorCode::kResourceExhausted)
-          on_change_(change);
+        if (!response && response.GetError().code != ErrorCode::kResourceExhausted)
+          on_change_(change, [](const Status&) {});
         if (!response) return callback(response.GetError());
         for (const auto& entries : std::span(response->reads).first(kSweepReadCount))
           DeleteExpiredPins(entries);
-        if (response->conditions_held) return callback(IssuedPin{pin, expiry_time});
+        if (response->conditions_held) {
+          // The PIN works also if no disk has it.
+          return on_change_(change,
+                            guard_.Bind([=](const Status&) { callback(IssuedPin{pin, expiry_time}); }));
+        }
         std::map<std::string, Revision> revisions;
         for (const std::vector<MetadataEntry>& entries :
              std::span(response->reads).subspan(kSweepReadCount)) {
@@ -249,8 +253,10 @@ void ShortPinStore::StoreRevocation(const std::vector<std::string>& pin_keys, Wa
   for (const std::string& key : pin_keys) revocation.writes.push_back(CreateTombstoneWrite(key, expiry_time));
   const auto finish = [=, this, callback = std::move(callback)](bool has_tombstone,
                                                                 const Result<MetadataResponse>& response) {
-    on_change_({revocation, expiry_time, has_tombstone});
-    callback(response ? kOk : Status(response.GetError()));
+    on_change_({revocation, expiry_time, has_tombstone},
+               guard_.Bind([callback, response](const Status& status) {
+                 callback(response ? status : Status(response.GetError()));
+               }));
   };
   const auto delete_keys = [this, deletion, finish] {
     metadata_store_.ExecuteTransaction(deletion, guard_.Bind(std::bind_front(finish, false)));

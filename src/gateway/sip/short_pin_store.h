@@ -43,9 +43,14 @@ struct PinChange {
 // all.
 class ShortPinStore {
  public:
+  // Its request is answered after the second argument has been called.
+  using ChangeHandler = std::function<void(const PinChange&, std::function<void(Status)>)>;
+
   ShortPinStore(
       Scheduler& scheduler, MetadataStore& metadata_store, KeyRing token_key, uint32_t cluster_generation = 0,
-      std::function<void(const PinChange&)> on_change = [](const PinChange&) {});
+      ChangeHandler on_change = [](const PinChange&, const std::function<void(Status)>& callback) {
+        callback(kOk);
+      });
 
   // Each callback runs once, unless this object is destroyed first.
   void IssuePin(const PinRequest& request, WallTime expiry_time,
@@ -82,7 +87,7 @@ class ShortPinStore {
   MetadataStore& metadata_store_;
   const KeyRing token_key_;
   const uint32_t cluster_generation_;
-  const std::function<void(const PinChange&)> on_change_;
+  const ChangeHandler on_change_;
   // One runs at a time: of concurrent wrong PINs, only one could be counted.
   std::deque<Lookup> lookups_;
   CallbackGuard guard_;
