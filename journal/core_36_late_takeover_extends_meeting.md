@@ -1,6 +1,6 @@
 # CORE-36: a late takeover extends a lost meeting
 
-**Partly fixed.** Found by a model tester: after the node with the controller and all participants crashed, a newcomer who joined 12 to 20 s later was recorded.
+Found by a model tester: after the node with the controller and all participants crashed, a newcomer who joined 12 to 20 s later was recorded.
 
 **Cause.** `RecordingSupervisor::ReadLastActivityTime` dated the meeting's end by the last segment and by its own takeover. A composite on another node saves frozen tiles for 10 s, so a second or
 late takeover moved that time forward by up to 10 s.
@@ -14,5 +14,6 @@ ends no later than that.
 
 **Tests.** `LostMeetingTest.SecondTakeoverDoesNotExtendIt` and `MetadataOutageDoesNotExtendIt`, which failed without the fix. So did the tester's two cases, which hold now.
 
-**Open.** If the writer also fails after it has saved frozen tiles, the estimate still applies. The time would have to be saved with each segment, whose index entry has no free byte.
-Expected failure: `LostMeetingTest.CrashOfTheWriterDoesNotExtendIt`.
+**If the writer fails too.** Its time was lost, and the ledger that saves its tail counted as activity. The index entry of a segment has no free byte, so a segment that ends over 1.1 s after the last
+activity has that duration in a trailer of 12 bytes, which 0.2.0 ignores. The unsaved tail carries the time as well. The successor reads the last segment, and records no late newcomer while it cannot.
+`LostMeetingTest.CrashOfTheWriterDoesNotExtendIt` fails without this. On real nodes, 238 frames of the newcomer were recorded before, and none now.

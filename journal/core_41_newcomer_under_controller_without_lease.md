@@ -13,8 +13,10 @@ or superseded controller. The tester's export now has none of the tone.
 
 **Cost.** From reading: the composite's viewers get no picture until the call has a controller with authority. A meeting that resumes meanwhile is not saved ([FIX-61](fix_61_resumed_meeting_without_lease.md)).
 
-**Not changed.** If the controller is then replaced before etcd has the pending stop, its successor cannot tell a loss from a leave. It takes a newcomer who joined within 10 s of the last
-segment for the recorded meeting, as in CORE-36, and tells it `recording: true`. The tester's script still shows that after its faults end.
-`UnrecordedNewcomerTest.IsNotRecordedBySuccessorOfControllerWithoutLease` is the expected failure.
+**After a failover.** If the controller was replaced before etcd had the pending stop, its successor could not tell a loss from a leave, and recorded a newcomer who had joined within 10 s.
+The controller now notes the loss on five nodes until the record has it. The holders never write that note to etcd, because a controller that is cut off sees a loss too; they keep it for 24 hours.
+A successor may lack the note, so the newcomers also carry the decision, as `Meeting::is_excluded`.
 
-**Test.** `UnrecordedNewcomerTest.IsNotRecordedUnderControllerWithoutLease` fails without the fix.
+**The first message.** The edge sent a newcomer its cached overview, which was that of the recorded meeting. It now waits for the first state of the newcomer's own meeting.
+
+**Tests.** The four `UnrecordedNewcomerTest.IsNotRecorded*` and `IsNeverToldOfTheRecording` fail without their fixes. On real nodes the newcomer was told true, false and true, and is now only told false.

@@ -8,4 +8,7 @@ Found by a model tester. As in CORE-39, but the controller's node restarted as e
 
 **Test.** `ContinuedMeetingTest.GapOutlastsOutdatedNoteOfRestartedController` misses 18 s without the fix. On real nodes, all six recordings now have a `no_encoder` gap of 23 s.
 
-**Open.** If all holders crash, only the first version remains. A fix, not tried, must rewrite the note's file. `ContinuedMeetingTest.GapOutlastsCrashOfAllHolders` is the expected failure.
+**If all holders crash.** Only the first version was on their disks. Each node now writes all its changed notes once a second, to one of two alternating files. Rewriting each note's file would cost a sync
+per call, and a torn write would lose the note. `ContinuedMeetingTest.GapOutlastsCrashOfAllHolders` fails without this. After a kill of five real nodes, 16 to 17 s were missing; now the gaps have 23 s.
+
+**Cost.** One sync per second on a node whose notes change, which takes an outage of etcd.

@@ -77,8 +77,17 @@ class RecordedMeetingTest : public ApiTest {
       ASSERT_TRUE(cluster_.RestartNode(index, EventDisk::kKept));
     ASSERT_TRUE(cluster_.WaitUntilReady());
   }
-  // The end is stored, and its node crashes before it does anything else.
-  void StoreEndAndCrash() {
+  // Does what a start request does in etcd, without its notice and without waiting for any node.
+  std::string InsertRecording() {
+    const WallTime start_time = client_host_.GetWallTime();
+    const RecordingId id = CreateRecordingId("call", start_time, 1);
+    EXPECT_TRUE(GetMetadata().ApplyTransaction(
+        {.writes = {{GetRecordKey(id), EncodeRecord({.start_time = start_time, .armed_time = start_time})},
+                    {"active-recordings/call", id}}}));
+    return "/v1/recordings/" + id;
+  }
+  // Returns when the end is stored, before its node does anything else.
+  void StoreEnd() {
     const auto read_revision = [this] {
       const std::vector<MetadataEntry> entries = GetMetadata().ReadRange({"call-settings/call"});
       return entries.empty() ? 0 : entries.front().revision;
@@ -89,6 +98,9 @@ class RecordedMeetingTest : public ApiTest {
         {"POST", "/v1/calls/call/end", "Bearer " + cluster_.GetEndpoints().keys.api_key}, 1s,
         [](const auto&) {});
     ASSERT_TRUE(world_.RunUntil([&] { return read_revision() != revision; }, 1s));
+  }
+  void StoreEndAndCrash() {
+    StoreEnd();
     cluster_.KillNode(edge_index_);
   }
   simulation::SimulatedMetadataService& GetMetadata() { return world_.GetMetadataService(); }
@@ -227,6 +239,38 @@ TEST_F(RecordedMeetingTest, DelayedStartOfParticipantHasNoEffectAfterStop) {
   EXPECT_EQ(CountActiveRecordings(), 0);
 }
 
+TEST_F(RecordedMeetingTest, DelayedStopOfParticipantDoesNotStopLaterRecording) {
+  ScriptedParticipant& host = JoinAsHost();
+  cluster_.SetNodePaused(controller_index_, true);
+  SetRecording(host, false);
+  world_.RunFor(200ms);
+  const std::string path = InsertRecording();
+  cluster_.SetNodePaused(controller_index_, false);
+  world_.RunFor(5s);
+  EXPECT_EQ(GetField(path, "state"), "recording");
+}
+
+TEST_F(RecordedMeetingTest, DelayedStopOfParticipantStopsRecordingOfItsDelayedStart) {
+  ScriptedParticipant& host = JoinAsHost();
+  cluster_.SetNodePaused(controller_index_, true);
+  SetRecording(host, true);
+  SetRecording(host, false);
+  world_.RunFor(200ms);
+  cluster_.SetNodePaused(controller_index_, false);
+  world_.RunFor(5s);
+  EXPECT_EQ(CountActiveRecordings(), 0);
+}
+
+TEST_F(RecordedMeetingTest, DelayedStopOfEndDoesNotStopLaterRecording) {
+  StoreEnd();
+  cluster_.SetNodePaused(edge_index_, true);
+  world_.RunFor(200ms);
+  const std::string path = InsertRecording();
+  cluster_.SetNodePaused(edge_index_, false);
+  world_.RunFor(5s);
+  EXPECT_EQ(GetField(path, "state"), "recording");
+}
+
 TEST_F(RecordedMeetingTest, StartOfLeavingParticipantDoesNotWaitForNextMeeting) {
   ScriptedParticipant& host = JoinAsHost();
   cluster_.SetNodePaused(controller_index_, true);
@@ -363,7 +407,7 @@ TEST_F(LostMeetingTest, CrashOfTheWriterDoesNotExtendIt) {
   world_.RunFor(3s);
   cluster_.KillNode(writer_index_);
   world_.RunFor(5500ms);
-  ExpectKnownIssue("CORE-36", !IsNewcomerRecorded(controller_index_));
+  EXPECT_FALSE(IsNewcomerRecorded(controller_index_));
 }
 
 TEST_F(RecordedMeetingTest, ResumeOfNextMeetingDoesNotContinueRecording) {
@@ -494,11 +538,7 @@ TEST_F(RecordedMeetingTest, MeetingCountsIfAllNodesLosePowerRightAfterAdmission)
 
 TEST_F(RecordedMeetingTest, MeetingCountsIfControllerThatHasNotReadRecordingCrashesRightAfterAdmission) {
   // The notice of this start is lost.
-  const WallTime start_time = client_host_.GetWallTime();
-  const RecordingId id = CreateRecordingId("call", start_time, 1);
-  ASSERT_TRUE(GetMetadata().ApplyTransaction(
-      {.writes = {{GetRecordKey(id), EncodeRecord({.start_time = start_time, .armed_time = start_time})},
-                  {"active-recordings/call", id}}}));
+  InsertRecording();
   GetMetadata().SetAvailable(false);
   ScriptedParticipant& alice =
       participants_.emplace_back(client_host_, cluster_.GetEndpoints(), "call", "alice");

@@ -1,7 +1,6 @@
 // What a recording saves and reports while etcd or its controller is down.
 
 #include "base/auth/tokens.h"
-#include "testing/known_issue.h"
 #include "tests/integration/api_test_support.h"
 
 namespace ronde::tools {
@@ -187,7 +186,8 @@ TEST_F(ContinuedMeetingTest, GapOutlastsCrashOfAllHolders) {
   const json::value recording = RequestJson("GET", path_);
   ASSERT_EQ(recording.at("health"), "incomplete");
   const WallTime stop_time(TimeDelta(recording.at("stopped_at_us").as_int64()));
-  ExpectKnownIssue("FIX-64", stop_time > leave_time_ - 3s);
+  EXPECT_GT(stop_time, leave_time_ - 3s);
+  ExpectGapUntilLeave();
 }
 
 }  // namespace

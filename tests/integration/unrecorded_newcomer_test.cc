@@ -56,6 +56,10 @@ class UnrecordedNewcomerTest : public ApiTest {
     return get_total_count() - previous_count;
   }
 
+  static bool IsToldOfRecording(const ScriptedParticipant& participant) {
+    return participant.FindLastMessage("call").at("recording").as_bool();
+  }
+
   void ExpireControllerLease() {
     cluster_.SetNodePaused(controller_index_, true);
     world_.RunFor(1500ms);
@@ -109,7 +113,36 @@ TEST_F(UnrecordedNewcomerTest, IsNotRecordedBySuccessorOfControllerWithoutLease)
     world_.RunFor(100ms);
     was_recorded |= newcomer.FindLastMessage("call").at("recording").as_bool();
   }
-  ExpectKnownIssue("CORE-41", !was_recorded);
+  EXPECT_FALSE(was_recorded);
+}
+
+TEST_F(UnrecordedNewcomerTest, IsNotRecordedIfItJoinsAfterCrashOfControllerThatSawTheLoss) {
+  world_.RunFor(7s);
+  cluster_.KillNode(controller_index_);
+  world_.GetMetadataService().SetAvailable(true);
+  world_.RunFor(2s);
+  const ScriptedParticipant& newcomer = Join("newcomer", edge_index_);
+  EXPECT_FALSE(world_.RunUntil([&] { return IsToldOfRecording(newcomer); }, 10s));
+}
+
+TEST_F(UnrecordedNewcomerTest, IsNotRecordedByControllerThatHasLostItsDisk) {
+  world_.RunFor(7s);
+  const ScriptedParticipant& newcomer = Join("newcomer", edge_index_);
+  world_.RunFor(2s);
+  cluster_.KillNode(controller_index_);
+  ASSERT_TRUE(cluster_.RestartNode(controller_index_, EventDisk::kEmpty));
+  world_.GetMetadataService().SetAvailable(true);
+  EXPECT_FALSE(world_.RunUntil([&] { return IsToldOfRecording(newcomer); }, 10s));
+}
+
+TEST_F(UnrecordedNewcomerTest, IsNeverToldOfTheRecording) {
+  ExpireControllerLease();
+  world_.RunFor(6s);
+  ScriptedParticipant& newcomer =
+      participants_.emplace_back(client_host_, cluster_.GetEndpoints(), "call", "newcomer");
+  newcomer.Connect(edge_index_);
+  EXPECT_FALSE(world_.RunUntil([&] { return newcomer.IsInCall() && IsToldOfRecording(newcomer); }, 1s));
+  EXPECT_TRUE(newcomer.IsInCall());
 }
 
 TEST_F(UnrecordedNewcomerTest, DoesNotInterruptRecordingOfResumedMeeting) {

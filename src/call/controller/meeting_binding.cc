@@ -95,19 +95,20 @@ void MeetingBinding::Update(const RecordingRecord* record, MeetingTracker& track
 }
 
 bool MeetingBinding::IsRecordedMeeting(const Meeting& meeting, const RecordingRecord* record) const {
-  if (pending_stop_) return meeting.start_time <= max_join_time_;
+  if (pending_stop_ && (is_end_observed_ || !meeting.is_excluded))
+    return meeting.start_time <= max_join_time_;
   if (record == nullptr) return false;
   return meeting.start_time <=
          (accepted_armed_time_ ? meeting_time_ : record->meeting_time.value_or(record->start_time));
 }
 
-void MeetingBinding::SetLastActivityTime(WallTime time, WallTime now) {
+void MeetingBinding::SetLastActivityTime(WallTime time, std::optional<WallTime> max_join_time, WallTime now) {
   if (!NeedsLastActivityTime()) return;
   is_end_observed_ = false;
   pending_stop_ = CreateLostStop(std::min(time, now));
   pending_stop_->deadline = std::max(pending_stop_->deadline, now + kRejoinTimeout);
-  // The participants may have left at that time.
-  max_join_time_ = pending_stop_->empty_time + kRejoinTimeout;
+  // Without a known loss, the participants may have left at that time.
+  max_join_time_ = max_join_time.value_or(pending_stop_->empty_time + kRejoinTimeout);
 }
 
 }  // namespace ronde

@@ -23,7 +23,8 @@ class MeetingBinding {
   // True if the record has no pending stop, and only the time of its last segment can tell when its meeting
   // was last in progress.
   bool NeedsLastActivityTime() const { return !is_in_progress_ && !is_armed_ && !pending_stop_; }
-  void SetLastActivityTime(WallTime time, WallTime now);
+  // `max_join_time` is that of a loss which an earlier controller has seen.
+  void SetLastActivityTime(WallTime time, std::optional<WallTime> max_join_time, WallTime now);
 
   // The participants, if there are any, belong to the recorded meeting.
   bool MayRecord() const { return is_in_progress_ || (pending_stop_ && !has_had_newcomers_); }
@@ -33,6 +34,10 @@ class MeetingBinding {
   // The binding that a record which is still armed must get.
   WallTime GetMeetingTime() const { return meeting_time_; }
   const std::optional<PendingStop>& GetPendingStop() const { return pending_stop_; }
+  // Returns until when a join continues the meeting, if the tracker has seen its end.
+  std::optional<WallTime> FindObservedMaxJoinTime() const {
+    return pending_stop_ && is_end_observed_ ? std::optional(max_join_time_) : std::nullopt;
+  }
   // When a meeting that was over before its binding had video.
   std::optional<WallTime> GetMissedVideoTime() const { return missed_video_time_; }
 

@@ -9,6 +9,8 @@ namespace ronde {
 namespace {
 
 constexpr TimeDelta kPollInterval = 500ms;
+// A successor needs the note of a loss when an outage of the metadata store ends.
+constexpr TimeDelta kLossLifetime = 24h;
 
 // Returns true if it has changed `record`.
 bool ApplyUnsavedMeeting(const MeetingNote& note, RecordingRecord& record) {
@@ -61,6 +63,7 @@ MeetingNoteHolder::MeetingNoteHolder(const ControllerContext& context, Recording
     : context_(context),
       recording_service_(recording_service),
       settings_store_(settings_store),
+      persist_timer_(context.scheduler, [this] { context_.meeting_notes->PersistUpdates(); }),
       tasks_(context.scheduler) {
   if (context.meeting_notes == nullptr) return;
   note_handler_ =
@@ -73,6 +76,7 @@ MeetingNoteHolder::MeetingNoteHolder(const ControllerContext& context, Recording
         context_.meeting_notes->SyncNote(
             request.note_id, guard_.Bind([responder](const Status& status) { responder(status); }));
       });
+  persist_timer_.StartPeriodic(MeetingNote::kSendInterval);
   tasks_.AddTask(WriteAbandonedNotes());
 }
 
@@ -83,6 +87,13 @@ Task<bool> MeetingNoteHolder::WriteAbandonedNotes() {
     co_await SleepFor(context_.scheduler, kPollInterval);
     for (auto note = store.FindAbandonedNote(context_.scheduler.GetNow()); note;
          note = store.FindAbandonedNote(context_.scheduler.GetNow())) {
+      if (note->loss) {
+        const TimeDelta lifetime =
+            note->loss->max_join_time + kLossLifetime - context_.scheduler.GetWallTime();
+        lifetime > 0s ? store.StoreNote(*note, context_.scheduler.GetNow() + lifetime)
+                      : store.RemoveNote(note->id);
+        continue;
+      }
       const Status status = co_await WriteNote(*note);
       if (!status) break;
       store.RemoveNote(note->id);

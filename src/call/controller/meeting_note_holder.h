@@ -24,6 +24,7 @@ class MeetingNoteHolder {
   SettingsStore& settings_store_;
   Registration note_handler_;
   Registration sync_handler_;
+  Timer persist_timer_;
   TaskSet tasks_;
   CallbackGuard guard_;
 };

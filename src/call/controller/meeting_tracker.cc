@@ -92,11 +92,13 @@ void MeetingTracker::AddPresence(const Meeting& meeting, WallTime join_time, Wal
   interval_.first_join_time = std::min(interval_.first_join_time, join_time);
   meeting_->is_recorded |= meeting.is_recorded;
   MergeMeeting(meeting.start_time);
+  meeting_->is_excluded |= meeting.is_excluded && meeting.start_time == meeting_->start_time;
   last_presence_time_ = std::max(last_presence_time_, presence_time);
   last_occupied_time_ = std::max(last_occupied_time_, presence_time);
 }
 
 void MeetingTracker::MergeMeeting(WallTime time) {
+  meeting_->is_excluded &= meeting_->start_time <= time;
   meeting_->start_time = std::min(meeting_->start_time, time);
   std::erase_if(past_intervals_, [&](const auto& entry) {
     if (time > entry.second.end->empty_time) return false;

@@ -31,7 +31,7 @@ void RecordingRequestQueue::ExecuteFirstRequest(const CallId& call_id, bool has_
     responder(status);
   });
   if (!request.is_enabled)
-    return recording_service_.StopCallRecording(call_id, StopReason::kRequested, finish_request, remove_once);
+    return recording_service_.StopCallRecording({call_id, request.time}, finish_request, remove_once);
   recording_service_.ExecuteStartRequest(
       {call_id, request.time, /*is_from_participant=*/true, request.join_time, has_waited_for_stop},
       [finish_request](const Result<RecordingSummary>& summary) {

@@ -24,10 +24,20 @@ static_assert(kWriterTimeout > 2 * kWriterStatusInterval);
 constexpr TimeDelta kInheritedNoteDelay = 500ms;
 // The participants of a failed node resume within this time of a newcomer's join.
 constexpr TimeDelta kSuspensionReportDelay = 3s;
-// How long a rendition runs without a controller.
-constexpr TimeDelta kMaxOrphanDuration = 10s;
 // Without any notice for this long, the announcers may have missed the stop.
 constexpr TimeDelta kConfirmationTimeout = 5 * RecordingAnnouncer::kRefreshInterval / 2;
+
+// Only a controller with participants starts a writer, except one that saves the tail of a failed ledger.
+std::optional<WallTime> FindLastWriterStart(const RecordingRecord& record) {
+  std::optional<WallTime> time;
+  const Ledger* previous = nullptr;
+  for (const Ledger& ledger : record.ledgers) {
+    if (previous == nullptr || !previous->HasFailed() || previous->epoch != ledger.epoch)
+      time = ledger.open_time;
+    previous = &ledger;
+  }
+  return time;
+}
 
 }  // namespace
 
@@ -44,6 +54,7 @@ RecordingSupervisor::RecordingSupervisor(const ControllerContext& context,
                     context.meeting_notes),
       refusal_note_(call_id_, context.scheduler, context.messenger, context.membership,
                     context.meeting_notes),
+      loss_note_(call_id_, context.scheduler, context.messenger, context.membership, context.meeting_notes),
       backoff_(kRetryPolicy),
       tasks_(context.scheduler),
       late_writes_(context.scheduler) {}
@@ -126,7 +137,8 @@ std::optional<Meeting> RecordingSupervisor::DescribeMeeting() const {
   const bool is_undecided = recording_id_ ? binding_.NeedsLastActivityTime() && !HasCallEnded()
                                           : lookup_state_ != LookupState::kRead;
   const Meeting& meeting = *meeting_.GetMeeting();
-  return Meeting{meeting.start_time, is_recording_ || (is_undecided && meeting.is_recorded)};
+  return Meeting{meeting.start_time, is_recording_ || (is_undecided && meeting.is_recorded),
+                 is_undecided ? meeting.is_excluded : binding_.GetPendingStop().has_value()};
 }
 
 void RecordingSupervisor::ApplySettings(const CallSettings& settings) {
@@ -149,7 +161,7 @@ std::vector<MeetingNote> RecordingSupervisor::ListNotes() const {
   if (context_.meeting_notes == nullptr) return {};
   std::vector<MeetingNote> notes = context_.meeting_notes->ListNotes(call_id_);
   std::erase_if(notes, [this](const MeetingNote& note) {
-    return note.IsRefused(settings_, context_.scheduler.GetWallTime());
+    return note.loss || note.IsRefused(settings_, context_.scheduler.GetWallTime());
   });
   return notes;
 }
@@ -240,6 +252,7 @@ void RecordingSupervisor::SetRecordingId(const std::optional<RecordingId>& recor
   if (const std::optional<TimeRange> refusal = std::exchange(unwritten_refusal_, std::nullopt))
     late_writes_.AddTask(WriteLateRefusal(*recording_id_, *refusal));
   refusal_note_.AbandonNote();
+  loss_note_.WithdrawNote();
   recording_id_ = recording_id;
   record_.reset();
   binding_ = {};
@@ -315,7 +328,31 @@ void RecordingSupervisor::UpdateRefusalNote() {
       /*video_start_time=*/{}, /*unadmitted_identities=*/{}, UnsavedMeeting{*recording_id_, stop});
 }
 
+void RecordingSupervisor::UpdateLossNote() {
+  const std::optional<WallTime> max_join_time = binding_.FindObservedMaxJoinTime();
+  if (!max_join_time || !record_ || record_->pending_stop || FindArmedTime(*record_) ||
+      binding_.GetPendingStop()->reason != StopReason::kParticipantsLost)
+    return loss_note_.WithdrawNote();
+  // With these times, a holder of release 0.2.0 changes no record.
+  loss_note_.UpdateNote(record_->start_time, record_->start_time, /*video_start_time=*/{},
+                        /*unadmitted_identities=*/{}, /*unsaved_meeting=*/{},
+                        MeetingLoss{*recording_id_, *max_join_time});
+}
+
+std::optional<WallTime> RecordingSupervisor::FindNotedMaxJoinTime(WallTime activity_time) const {
+  if (context_.meeting_notes == nullptr) return std::nullopt;
+  std::optional<WallTime> time;
+  for (const MeetingNote& note : context_.meeting_notes->ListNotes(call_id_)) {
+    if (note.loss && note.loss->recording_id == recording_id_ && note.loss->max_join_time > time)
+      time = note.loss->max_join_time;
+  }
+  const bool has_continued =
+      time < activity_time - kMaxOrphanDuration || time < FindLastWriterStart(*record_);
+  return has_continued ? std::nullopt : time;
+}
+
 void RecordingSupervisor::UpdateMeetingNote() {
+  UpdateLossNote();
   UpdateRefusalNote();
   if (std::exchange(noted_meeting_number_, meeting_.GetMeetingNumber()) != noted_meeting_number_) {
     meeting_note_.FlushNote();
@@ -457,15 +494,14 @@ Task<Status> RecordingSupervisor::ReadLastActivityTime() {
   const WallTime takeover_time = now - (context_.scheduler.GetNow() - creation_time_);
   WallTime activity_time = std::clamp(takeover_time, activity->time - kMaxOrphanDuration, activity->time);
   activity_time = std::max(activity_time, record_->meeting_time.value_or(activity_time));
-  // Only a controller with participants starts a writer.
-  if (!record_->ledgers.empty()) activity_time = std::max(activity_time, record_->ledgers.back().open_time);
+  activity_time = std::max(activity_time, FindLastWriterStart(*record_).value_or(activity_time));
   // A time that is too early would take the meeting's own participants for those of the next one.
   const bool needs_exact_time = meeting_.IsOccupied()
                                     ? meeting_.GetMeeting()->start_time > activity_time + kRejoinTimeout
                                     : now < takeover_time + kResumeTimeout;
   if (activity->is_lower_bound && needs_exact_time)
     co_return Error{ErrorCode::kUnavailable, "the recording's last segments are unreachable"};
-  binding_.SetLastActivityTime(activity_time, now);
+  binding_.SetLastActivityTime(activity_time, FindNotedMaxJoinTime(activity_time), now);
   UpdateMeeting();
   if (on_changed_) on_changed_();
   co_return kOk;

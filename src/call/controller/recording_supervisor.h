@@ -74,7 +74,7 @@ class RecordingSupervisor {
   bool HasCallEnded() const;
   // The call has participants, and the recording waits for others.
   bool IsSuspended() const;
-  // Omits the notes of refused joins.
+  // Omits the notes of refused joins and of losses.
   std::vector<MeetingNote> ListNotes() const;
   // False while a recording may exist whose record this object lacks.
   bool IsRecordKnown() const;
@@ -84,6 +84,10 @@ class RecordingSupervisor {
   void UpdateMeetingNote();
   // Keeps `unwritten_refusal_` and the end of its meeting on other nodes.
   void UpdateRefusalNote();
+  // Keeps a loss of all participants on other nodes until the record has it.
+  void UpdateLossNote();
+  // Returns `MeetingLoss::max_join_time` of the last noted loss, unless the meeting has continued after it.
+  std::optional<WallTime> FindNotedMaxJoinTime(WallTime activity_time) const;
   void RunWaitingAdmissions();
   // `time` is when a publisher joined. Only a resumed or replaced session can correct a known start.
   void UpdateVideoStart(WallTime time, bool is_earlier_session);
@@ -121,6 +125,7 @@ class RecordingSupervisor {
   MeetingBinding binding_;
   MeetingNoteAuthor meeting_note_;
   MeetingNoteAuthor refusal_note_;
+  MeetingNoteAuthor loss_note_;
   int noted_meeting_number_ = 0;
   std::map<NodeId, std::function<void()>> waiting_admissions_;
   CallSettings settings_;

@@ -172,6 +172,11 @@ void ParticipantSession::StartAudioEgress() {
 }
 
 void ParticipantSession::HandleCallOverview(const Broadcast<CallOverview>& overview) {
+  // The response that names a newcomer's meeting precedes the first state of that meeting.
+  if (!has_overview_ && !participant_.IsResumed() && participant_.meeting &&
+      !participant_.meeting->is_recorded && call_.GetState().IsRecorded() &&
+      call_.GetState().meeting.value_or(Meeting()).start_time < participant_.meeting->start_time)
+    return;
   const auto is_other = [this](const Participant& publisher) { return publisher.id != participant_.id; };
   if (!std::exchange(has_overview_, true) && participant_.generation == 1 &&
       std::ranges::none_of(call_.GetState().publishers, is_other))
@@ -225,6 +230,8 @@ void ParticipantSession::HandleSettingsChange() {
 void ParticipantSession::HandleMeetingChange(const Meeting& meeting) {
   participant_.meeting = meeting;
   callbacks_.on_meeting_changed();
+  if (access_ == Access::kAdmitted && !has_overview_ && call_.GetOverview())
+    HandleCallOverview(*call_.GetOverview());
 }
 
 void ParticipantSession::CommitHandover() {

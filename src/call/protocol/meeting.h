@@ -15,9 +15,11 @@ struct Meeting {
   WallTime start_time;
   // What the participants were last told. A new controller repeats it until it has read the recording.
   bool is_recorded = false;
+  // A controller has found that the active recording belongs to an earlier meeting. Its successors keep that.
+  bool is_excluded = false;
 
   bool operator==(const Meeting&) const = default;
-  RONDE_SERIALIZE(start_time, is_recorded)
+  RONDE_SERIALIZE(start_time, is_recorded, is_excluded)
 };
 
 }  // namespace ronde

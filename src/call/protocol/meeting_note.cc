@@ -42,7 +42,8 @@ MeetingNoteAuthor::MeetingNoteAuthor(CallId call_id, Scheduler& scheduler, Messe
 void MeetingNoteAuthor::UpdateNote(WallTime first_join_time, WallTime last_occupied_time,
                                    std::optional<WallTime> video_start_time,
                                    const std::set<std::string>& unadmitted_identities,
-                                   std::optional<UnsavedMeeting> unsaved_meeting) {
+                                   std::optional<UnsavedMeeting> unsaved_meeting,
+                                   std::optional<MeetingLoss> loss) {
   if (store_ == nullptr) return;
   // A note's file has its first version, so other identities need another note.
   const bool replaces_sent_note = send_count_ > 0 && note_.unadmitted_identities != unadmitted_identities;
@@ -62,6 +63,7 @@ void MeetingNoteAuthor::UpdateNote(WallTime first_join_time, WallTime last_occup
     note_.video_start_time = std::min(*video_start_time, note_.video_start_time.value_or(WallTime::max()));
   note_.unadmitted_identities = unadmitted_identities;
   note_.unsaved_meeting = std::move(unsaved_meeting);
+  note_.loss = std::move(loss);
   store_->StoreNote(note_, scheduler_.GetNow());
   if (replaces_sent_note) SendNote();
 }

@@ -21,6 +21,15 @@ struct UnsavedMeeting {
   RONDE_SERIALIZE(recording_id, stop)
 };
 
+// A recorded meeting has lost all participants, and its record has no pending stop yet.
+struct MeetingLoss {
+  RecordingId recording_id;
+  // A later join does not continue the meeting.
+  WallTime max_join_time;
+
+  RONDE_SERIALIZE(recording_id, max_join_time)
+};
+
 // A call had participants, and its recording's record may not say so yet.
 struct MeetingNote {
   static constexpr MessageType kType{"call.meeting_note", Lane::kControl};
@@ -37,6 +46,9 @@ struct MeetingNote {
   // Everyone who has joined, if nobody was admitted. Otherwise empty.
   std::set<std::string> unadmitted_identities;
   std::optional<UnsavedMeeting> unsaved_meeting;
+  // Such a note is only for the call's next controller. It is never written to the record, because its author
+  // may have been cut off from a meeting that continued.
+  std::optional<MeetingLoss> loss;
 
   // True if the note describes only joins that `settings` refuse, which are not a meeting.
   bool IsRefused(const CallSettings& settings, WallTime now) const;
@@ -44,7 +56,7 @@ struct MeetingNote {
     return first_join_time.value_or(video_start_time.value_or(last_occupied_time));
   }
   RONDE_SERIALIZE(id, call_id, last_occupied_time, video_start_time, is_withdrawn, first_join_time,
-                  unadmitted_identities, unsaved_meeting)
+                  unadmitted_identities, unsaved_meeting, loss)
 };
 
 // Follows the note. The response means that the receiver has it in memory, and on its disk unless that fails.
@@ -69,7 +81,7 @@ class MeetingNoteAuthor {
   void UpdateNote(WallTime first_join_time, WallTime last_occupied_time,
                   std::optional<WallTime> video_start_time,
                   const std::set<std::string>& unadmitted_identities = {},
-                  std::optional<UnsavedMeeting> unsaved_meeting = {});
+                  std::optional<UnsavedMeeting> unsaved_meeting = {}, std::optional<MeetingLoss> loss = {});
   // Sends and writes a note that is still within those 100 ms.
   void FlushNote();
   // Calls `on_durable` once three nodes have synced the note, or every holder that answers has. It waits for

@@ -23,32 +23,50 @@ void IgnoreStatus(const Status& /*status*/) {}
 
 }  // namespace
 
-MeetingNoteStore::MeetingNoteStore(Disk& disk) : disk_(disk) {
+MeetingNoteStore::MeetingNoteStore(Disk& disk) : disk_(disk), snapshots_(disk) {
   disk_.ListFiles(guard_.Bind([this](const Result<std::vector<FileInfo>>& files) {
-    if (!files) return;
-    for (const FileInfo& file : *files) {
-      if (file.name.ends_with(kExtension)) LoadFile(file.name);
-    }
+    if (!files) return LoadFiles({}, {});
+    snapshots_.LoadNotes(*files, std::bind_front(&MeetingNoteStore::LoadFiles, this, *files));
   }));
 }
 
-void MeetingNoteStore::LoadFile(const std::string& file_name) {
-  disk_.ReadFile(file_name, 0, kMaxFileSize, guard_.Bind([this, file_name](const Result<Bytes>& file) {
-    if (!file) return;
-    ByteReader reader(*file);
-    const auto hash = reader.ReadInteger<uint64_t>();
-    const ByteView encoded = ByteView(*file).subspan(std::min(file->size(), sizeof hash));
-    // A crash tore the write.
-    if (encoded.empty() || ComputeHash(encoded) != hash) return disk_.RemoveFile(file_name, IgnoreStatus);
-    if (const Result<MeetingNote> note = NoteFormat::Decode(AsText(encoded), file_name))
-      entries_.try_emplace(note->id, Entry{*note, Timestamp::min()}).first->second.has_file = true;
-  }));
+void MeetingNoteStore::LoadFiles(const std::vector<FileInfo>& files, std::vector<MeetingNote> updated_notes) {
+  const auto updates = std::make_shared<std::map<uint64_t, MeetingNote>>();
+  for (MeetingNote& note : updated_notes) updates->emplace(note.id, std::move(note));
+  for (const FileInfo& file : files) {
+    if (!file.name.ends_with(kExtension)) continue;
+    ++blocking_operation_count_;
+    disk_.ReadFile(file.name, 0, kMaxFileSize,
+                   guard_.Bind([this, updates, name = file.name](const Result<Bytes>& data) {
+                     if (data) AddLoadedNote(name, *data, *updates);
+                     --blocking_operation_count_;
+                   }));
+  }
+  --blocking_operation_count_;
+}
+
+void MeetingNoteStore::AddLoadedNote(const std::string& file_name, ByteView file,
+                                     const std::map<uint64_t, MeetingNote>& updates) {
+  ByteReader reader(file);
+  const auto hash = reader.ReadInteger<uint64_t>();
+  const ByteView encoded = file.subspan(std::min(file.size(), sizeof hash));
+  // A crash tore the write.
+  if (encoded.empty() || ComputeHash(encoded) != hash) return disk_.RemoveFile(file_name, IgnoreStatus);
+  const Result<MeetingNote> note = NoteFormat::Decode(AsText(encoded), file_name);
+  if (!note) return;
+  const auto update = updates.find(note->id);
+  const Entry loaded{update != updates.end() ? update->second : *note, Timestamp::min()};
+  Entry& entry = entries_.try_emplace(note->id, loaded).first->second;
+  entry.has_file = true;
+  entry.is_newer_than_file = update != updates.end();
 }
 
 void MeetingNoteStore::StoreNote(const MeetingNote& note, Timestamp now) {
   if (note.is_withdrawn) return RemoveNote(note.id);
   if (entries_.size() >= kCapacity && !entries_.contains(note.id)) return;
   Entry& entry = entries_[note.id];
+  if (entry.has_file && Serialize(entry.note) != Serialize(note))
+    entry.is_newer_than_file = has_unwritten_updates_ = true;
   entry.note = note;
   entry.abandon_time = now + kAbandonTimeout;
 }
@@ -66,6 +84,19 @@ void MeetingNoteStore::PersistNote(uint64_t note_id) {
   ++pending_sync_count_;
   entry->second.is_syncing = true;
   disk_.SyncFile(GetFileName(note_id), guard_.Bind([this, note_id](const Status&) { FinishSync(note_id); }));
+}
+
+void MeetingNoteStore::PersistUpdates() {
+  if (blocking_operation_count_ > 0 || !std::exchange(has_unwritten_updates_, false)) return;
+  std::vector<MeetingNote> notes;
+  for (const auto& [note_id, entry] : entries_) {
+    if (entry.is_newer_than_file) notes.push_back(entry.note);
+  }
+  ++blocking_operation_count_;
+  snapshots_.WriteNotes(std::move(notes), [this](const Status& status) {
+    --blocking_operation_count_;
+    has_unwritten_updates_ |= !status;
+  });
 }
 
 void MeetingNoteStore::SyncNote(uint64_t note_id, std::function<void(Status)> callback) {
@@ -111,6 +142,7 @@ std::vector<MeetingNote> MeetingNoteStore::ListNotes(const CallId& call_id) cons
 
 void MeetingNoteStore::RemoveNote(uint64_t note_id) {
   const auto entry = entries_.extract(note_id);
+  has_unwritten_updates_ |= entry && entry.mapped().is_newer_than_file;
   if (entry && entry.mapped().has_file) disk_.RemoveFile(GetFileName(note_id), IgnoreStatus);
 }
 

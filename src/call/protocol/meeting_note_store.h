@@ -4,7 +4,7 @@
 #include <map>
 
 #include "base/io/disk.h"
-#include "call/protocol/meeting_note.h"
+#include "call/protocol/meeting_note_snapshots.h"
 
 namespace ronde {
 
@@ -12,6 +12,8 @@ namespace ronde {
 // first version also outlives the process, in a file:
 //
 //   <note ID>.meeting   | hash of the rest: 8 | format version, MeetingNote |
+//
+// Its later versions are in MeetingNoteSnapshots, and count only while that file exists.
 class MeetingNoteStore {
  public:
   // Loads the files of earlier processes, as abandoned notes. `disk` must outlive this object.
@@ -25,6 +27,9 @@ class MeetingNoteStore {
   // Like `PersistNote`, but waits for a busy disk. `callback` runs after the write, also if that has failed,
   // unless the note is removed first. It gets kNotFound for an unknown note.
   void SyncNote(uint64_t note_id, std::function<void(Status)> callback);
+  // Writes the current version of all notes that differ from their files, if one has changed since the last
+  // write. Call it periodically.
+  void PersistUpdates();
   // Returns the earliest note whose author has ceased to repeat it, because a recording belongs to its first
   // meeting.
   std::optional<MeetingNote> FindAbandonedNote(Timestamp now) const;
@@ -38,14 +43,21 @@ class MeetingNoteStore {
     Timestamp abandon_time;
     bool has_file = false;
     bool is_syncing = false;
+    bool is_newer_than_file = false;
     std::function<void(Status)> on_synced;  // Of the latest request.
   };
 
-  void LoadFile(const std::string& file_name);
+  void LoadFiles(const std::vector<FileInfo>& files, std::vector<MeetingNote> updated_notes);
+  void AddLoadedNote(const std::string& file_name, ByteView file,
+                     const std::map<uint64_t, MeetingNote>& updates);
   void FinishSync(uint64_t note_id);
 
   Disk& disk_;
   std::map<uint64_t, Entry> entries_;
+  MeetingNoteSnapshots snapshots_;
+  bool has_unwritten_updates_ = false;
+  // The listing, the reads and the write that the next snapshot must wait for.
+  int blocking_operation_count_ = 1;
   int pending_sync_count_ = 0;
   std::deque<uint64_t> queued_note_ids_;
   CallbackGuard guard_;

@@ -190,7 +190,8 @@ CallRoutes::Response CallRoutes::ChangeSettings(SettingsAction action, ApiReques
   const CallSettingsNotice notice{request->call_id, *settings, request->identity};
   // It finds the recording before the controller stops it, and so can wait for the last frames.
   std::optional<Task<Status>> stop;
-  if (action == SettingsAction::kEnd) stop.emplace(StopActiveRecording(notice.call_id));
+  if (action == SettingsAction::kEnd)
+    stop.emplace(StopActiveRecording({notice.call_id, settings->GetLastEndTime(), settings->version}));
   const SettingsOutcome outcome = co_await settings_publisher_.PublishSettings(notice);
   if (!outcome.unreachable_nodes.empty()) {
     co_return Error{
@@ -213,9 +214,9 @@ CallRoutes::Response CallRoutes::ChangeSettings(SettingsAction action, ApiReques
   co_return call;
 }
 
-Task<Status> CallRoutes::StopActiveRecording(CallId call_id) {
+Task<Status> CallRoutes::StopActiveRecording(StopRequest request) {
   Channel<Status> stops;
-  recording_service_.StopCallRecording(call_id, StopReason::kCallEnded, stops.CreateCallback());
+  recording_service_.StopCallRecording(request, stops.CreateCallback());
   co_return co_await stops.Receive();
 }
 

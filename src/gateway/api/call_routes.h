@@ -26,7 +26,7 @@ class CallRoutes {
   Task<Result<typename Request::Response>> CallController(Request request);
   // Fails with kNotFound if the call has neither participants nor settings.
   Task<Result<CallDescription>> DescribeCall(DescribeCallRequest request);
-  Task<Status> StopActiveRecording(CallId call_id);
+  Task<Status> StopActiveRecording(StopRequest request);
 
   Response GetCall(ApiRequest request);
   Response ListParticipants(ApiRequest request);

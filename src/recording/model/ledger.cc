@@ -100,6 +100,7 @@ bool RecordingRecord::SetStopTime(WallTime time, StopReason reason) {
   if (video_start_time) meeting_time.reset();
   pending_stop.reset();
   meeting_change_count.reset();
+  request_time.reset();
   save_fault.reset();
   return true;
 }

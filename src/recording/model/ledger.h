@@ -162,6 +162,8 @@ struct RecordingRecord {
   // Orders the changes of `armed_time`, `meeting_time` and `pending_stop`, for a restore. Absent after the
   // stop.
   std::optional<uint32_t> meeting_change_count;
+  // When a participant requested the start, which can be long before `start_time`. Absent after the stop.
+  std::optional<WallTime> request_time;
   Bytes unknown_fields;
 
   LedgerId GetLedgerId(const RecordingId& recording_id, uint32_t number) const {
@@ -187,7 +189,7 @@ struct RecordingRecord {
 
   RONDE_SERIALIZE(start_time, stop_time, deletion_time, ledgers, storage_nodes, video_start_time, stop_reason,
                   cluster_generation, armed_time, meeting_time, pending_stop, save_fault, trim_count,
-                  lost_segment_count, has_failed_repair, upload, meeting_change_count)
+                  lost_segment_count, has_failed_repair, upload, meeting_change_count, request_time)
 };
 
 // Returns the sorted IDs of `replicas`.

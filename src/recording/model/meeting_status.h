@@ -7,6 +7,9 @@
 
 namespace ronde {
 
+// How long a composite is recorded without input and without a controller.
+inline constexpr TimeDelta kMaxOrphanDuration = 10s;
+
 // What a call's controller knows of the meeting of the call's active recording.
 struct MeetingStatus {
   // False while the controller cannot tell yet. Absent in the answer of release 0.2.0.

@@ -2,6 +2,7 @@
 
 #include "media/model/recording_sink.h"
 #include "recording/model/recording_types.h"
+#include "recording/model/segment_trailer.h"
 
 namespace ronde {
 namespace {
@@ -93,6 +94,7 @@ void SegmentAssembler::CompleteSegment(CaptureTime end_time, Successor successor
         audio_.TakeAudio(frames_.front()->position.capture_time - kSegmentAudioLag,
                          successor == Successor::kSegment ? end_time - kSegmentAudioLag : end_time,
                          successor == Successor::kNone));
+    if (last_activity_time_) AppendIdleTrailer(*last_activity_time_, segment);
     segment.info.follows_dropped_frames = std::exchange(has_dropped_frames_, false);
     QueueSegment(std::move(segment));
   }

@@ -23,6 +23,8 @@ class SegmentAssembler {
   [[nodiscard]] bool AddLateAudio(CaptureTime time, const FramePointer& packet) {
     return audio_.AddLatePacket(time, packet);
   }
+  // See `RecordingSink::MarkActivity`.
+  void SetLastActivityTime(std::optional<CaptureTime> time) { last_activity_time_ = time; }
   // The encoder has failed to produce the frames before the next one. Does nothing before the first frame.
   void MarkMissingFrames();
   // Completes the last segment, which takes all remaining audio.
@@ -54,6 +56,7 @@ class SegmentAssembler {
   size_t frame_bytes_ = 0;
   FramePointer previous_frame_;
   std::optional<CaptureTime> keyframe_request_time_;
+  std::optional<CaptureTime> last_activity_time_;
   bool has_dropped_frames_ = false;  // Since the last segment.
   bool has_lost_frames_ = false;
   uint64_t dropped_frame_count_ = 0;

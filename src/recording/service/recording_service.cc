@@ -1,5 +1,6 @@
 #include "recording/service/recording_service.h"
 
+#include "recording/model/segment_trailer.h"
 #include "recording/reader/recording_listing.h"
 #include "recording/reader/recording_reader.h"
 #include "recording/repair/evacuation.h"
@@ -128,11 +129,10 @@ void RecordingService::StopRecording(const RecordingId& recording_id, Callback<R
   });
 }
 
-void RecordingService::StopCallRecording(const CallId& call_id, StopReason reason,
-                                         Callback<std::monostate> callback, std::function<void()> on_stored) {
-  components_->tasks.AddTask(
-      ronde::StopCallRecording(components_->context, call_id, reason, std::move(on_stored)),
-      std::move(callback));
+void RecordingService::StopCallRecording(const StopRequest& request, Callback<std::monostate> callback,
+                                         std::function<void()> on_stored) {
+  components_->tasks.AddTask(ronde::StopCallRecording(components_->context, request, std::move(on_stored)),
+                             std::move(callback));
 }
 
 void RecordingService::DeleteRecording(const RecordingId& recording_id, Callback<std::monostate> callback) {
@@ -178,7 +178,10 @@ Task<Result<RecordingService::LastActivity>> RecordingService::FindLastActivityT
   const WallTime end_time((segment.end_time - segment.time_offset).time_since_epoch());
   const Result<std::optional<WallTime>> activity_time = co_await FindWriterActivityTime(recording_id);
   if (!activity_time) co_return activity_time.GetError();
-  co_return LastActivity{std::min(end_time, activity_time->value_or(end_time)), is_lower_bound};
+  if (*activity_time) co_return LastActivity{std::min(end_time, **activity_time), is_lower_bound};
+  const Result<Segment> saved = co_await components_->reader.ReadSavedSegment(recording_id, segment.index);
+  if (!saved) co_return LastActivity{end_time - kMaxOrphanDuration, /*is_lower_bound=*/true};
+  co_return LastActivity{end_time - ReadIdleDuration(saved->data), is_lower_bound};
 }
 
 Task<Result<std::optional<WallTime>>> RecordingService::FindWriterActivityTime(RecordingId recording_id) {

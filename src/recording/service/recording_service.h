@@ -14,6 +14,7 @@
 #include "recording/model/recording_types.h"
 #include "recording/model/segment.h"
 #include "recording/model/upload_config.h"
+#include "recording/service/recording_control.h"
 #include "recording/service/recording_start.h"
 
 namespace ronde {
@@ -85,7 +86,7 @@ class RecordingService {
   void StopRecording(const RecordingId& recording_id, Callback<RecordingSummary> callback);
   // The same for the call's active recording, if it has one. `on_stored` runs if a stop is stored, before the
   // wait for the last frames.
-  void StopCallRecording(const CallId& call_id, StopReason reason, Callback<std::monostate> callback,
+  void StopCallRecording(const StopRequest& request, Callback<std::monostate> callback,
                          std::function<void()> on_stored = {});
   // Deletes a recording that is no longer active. Replicas that are down delete their copy on return.
   void DeleteRecording(const RecordingId& recording_id, Callback<std::monostate> callback);

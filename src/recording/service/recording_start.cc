@@ -13,8 +13,6 @@ using Change = RecordingCatalog::Change;
 
 // Outlasts the failover of a controller, and the time for which its successor waits for a resume.
 constexpr TimeDelta kStartTimeout = 9s;
-// Two nodes' readings of the cluster clock differ by less.
-constexpr TimeDelta kClockTolerance = 50ms;
 constexpr BackoffPolicy kRetryPolicy = {.initial_delay = 20ms, .max_delay = 250ms};
 
 // Applies a start request of `request_time` to the call's active recording, which is stopped if its meeting
@@ -65,6 +63,7 @@ Task<Result<std::optional<WallTime>>> ReadCallEndTime(MeetingQueries queries, St
 StoredRecording CreateRecording(RecordingContext& context, const StartRequest& request, WallTime start_time) {
   RecordingRecord record{.start_time = start_time, .cluster_generation = context.GetClusterGeneration()};
   (request.is_from_participant ? record.meeting_time : record.armed_time) = start_time;
+  if (request.is_from_participant) record.request_time = request.time;
   return {CreateRecordingId(request.call_id, start_time, context.scheduler.GenerateRandom()), record};
 }
 

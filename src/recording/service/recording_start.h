@@ -5,6 +5,9 @@
 
 namespace ronde {
 
+// Two nodes' readings of the cluster clock differ by less.
+inline constexpr TimeDelta kClockTolerance = 50ms;
+
 struct StartRequest {
   CallId call_id;
   // When the cluster received the request. The default is the present.

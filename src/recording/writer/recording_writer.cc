@@ -80,6 +80,11 @@ bool RecordingWriter::AddFrame(const FramePointer& frame) {
   if (flush_deadline_) return false;
   if (IsEncoderStalled(kMaxEncoderPause)) assembler_.MarkMissingFrames();
   last_frame_time_ = context_.scheduler.GetNow();
+  if (last_activity_time_) {
+    const CaptureTime time = frame->position.capture_time - (last_frame_time_ - *last_activity_time_);
+    assembler_.SetLastActivityTime(time);
+    tail_sender_.SetLastActivityTime(time);
+  }
   const uint64_t previous_dropped_count = assembler_.GetDroppedFrameCount();
   const bool needs_keyframe = assembler_.AddFrame(frame);
   if (const uint64_t dropped_count = assembler_.GetDroppedFrameCount() - previous_dropped_count) {

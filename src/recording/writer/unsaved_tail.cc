@@ -63,7 +63,7 @@ size_t CountBytes(const TailFrames& frames) {
 CaptureTime GetCaptureTime(const Frame& frame) { return frame.position.capture_time; }
 
 TailFrames ReadPage(const TailFrames& frames, const ReadTailRequest& request) {
-  TailFrames page;
+  TailFrames page{.last_activity_time = frames.last_activity_time};
   auto frame = std::ranges::lower_bound(frames.video, request.start_time, {}, GetCaptureTime);
   for (size_t byte_count = 0; frame != frames.video.end() && byte_count < request.max_byte_count; ++frame)
     byte_count += sizeof(Frame) + page.video.emplace_back(*frame).payload.size();
@@ -88,6 +88,7 @@ void MergeByTime(std::vector<Element> source, std::vector<Element>& destination,
 }
 
 void MergeFrames(TailFrames source, TailFrames& destination) {
+  destination.last_activity_time = std::max(destination.last_activity_time, source.last_activity_time);
   MergeByTime(std::move(source.video), destination.video, GetCaptureTime);
   MergeByTime(std::move(source.audio), destination.audio, &std::pair<CaptureTime, Frame>::first);
   MergeByTime(std::move(source.late_audio), destination.late_audio, &LateAudioPacket::GetSortKey);
@@ -200,6 +201,7 @@ Task<std::optional<SegmentInfo>> WaitForLastSegment(RecordingContext& context, L
 std::vector<Segment> AssembleTail(TailFrames frames, CaptureTime end_time) {
   std::vector<Segment> segments;
   SegmentAssembler assembler;
+  assembler.SetLastActivityTime(frames.last_activity_time);
   // The assembler holds a limited duration of audio, so the tracks are interleaved.
   auto packet = frames.audio.begin();
   auto late_packet = frames.late_audio.begin();

@@ -29,10 +29,12 @@ struct TailFrames {
   std::vector<Frame> video;
   std::vector<std::pair<CaptureTime, Frame>> audio;
   std::vector<LateAudioPacket> late_audio;
+  // See `RecordingSink::MarkActivity`. Release 0.2.0 does not keep it.
+  std::optional<CaptureTime> last_activity_time;
 
   // Erases what a segment that ends at `end_time`, or an earlier one, contains.
   void EraseSavedFrames(CaptureTime end_time);
-  RONDE_SERIALIZE(video, audio, late_audio)
+  RONDE_SERIALIZE(video, audio, late_audio, last_activity_time)
 };
 
 // Selects the other node that holds a tail, and sends it the frames that it lacks.
@@ -66,6 +68,7 @@ class TailSender {
   void AddFrame(const Frame& frame);
   void AddAudio(CaptureTime time, const Frame& packet);
   void AddLateAudio(CaptureTime time, const Frame& packet);
+  void SetLastActivityTime(CaptureTime time) { frames_.last_activity_time = time; }
   void MarkSaved(const SegmentInfo& segment);
   void AddStorageNodes(const std::set<NodeId>& nodes) { copier_.AddStorageNodes(nodes); }
   bool IsSendDue() const;
