@@ -17,3 +17,7 @@ ends no later than that.
 **If the writer fails too.** Its time was lost, and the ledger that saves its tail counted as activity. The index entry of a segment has no free byte, so a segment that ends over 1.1 s after the last
 activity has that duration in a trailer of 12 bytes, which 0.2.0 ignores. The unsaved tail carries the time as well. The successor reads the last segment, and records no late newcomer while it cannot.
 `LostMeetingTest.CrashOfTheWriterDoesNotExtendIt` fails without this. On real nodes, 238 frames of the newcomer were recorded before, and none now.
+
+**Open.** If the controller fails before it has seen the loss, its successor cannot tell the loss from a leave, and records whoever joins within 10 s. Removing that window was tried: a publisher that
+cannot resume, and joins anew after one crash, was no longer recorded (`FullEncodersTest.RecordingUsesReserveIfItsPublisherJoinsAnewAfterLossOfAllItsNodes`). Telling it from a newcomer needs the
+meeting's identities on other nodes. Expected failure: `LostMeetingTest.NewcomerWithinRejoinTimeoutIsNotRecorded`.

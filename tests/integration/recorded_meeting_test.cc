@@ -383,6 +383,11 @@ class LostMeetingTest : public RecordedMeetingTest {
   int writer_index_ = 0;
 };
 
+TEST_F(LostMeetingTest, NewcomerWithinRejoinTimeoutIsNotRecorded) {
+  world_.RunFor(8s);
+  ExpectKnownIssue("CORE-36", !IsNewcomerRecorded(edge_index_));
+}
+
 TEST_F(LostMeetingTest, SecondTakeoverDoesNotExtendIt) {
   world_.RunFor(4s);
   ASSERT_TRUE(cluster_.RestartNode(controller_index_, EventDisk::kKept));
