@@ -113,8 +113,8 @@ active [MONITOR_COUNT] proctype Monitor() {
        monitors[_pid].knows_revocation = is_revoked
      }
   :: d_step {  // Accept a renewal whose monitors cannot vote before the earlier process's votes expire,
-               // which is at the next tick.
-       monitors[_pid].is_restarted && COUNT(grant_age < SILENCE_TIMEOUT) >= GRANT_QUORUM ->
+               // which is at the next tick, or a lease by the peers that lasts until then.
+       monitors[_pid].is_restarted && (COUNT(grant_age < SILENCE_TIMEOUT) >= GRANT_QUORUM || outage_lease > 0) ->
        monitors[_pid].is_withholding = false
      }
   :: d_step {  // Restart, which loses the memory of votes.

@@ -28,7 +28,7 @@ bool FailureDetector::HandleHeartbeat(const NodeIdentity& node, const Heartbeat&
   return state.vote_revision < key_revision;
 }
 
-std::vector<NodeIdentity> FailureDetector::CastVotes(Revision key_revision, Timestamp now) {
+std::vector<NodeIdentity> FailureDetector::CastVotes(Revision key_revision, Timestamp now, const std::function<bool(const NodeIdentity&)>& may_start_vote) {
   // The previous value also reveals a pause of this process.
   const Timestamp previous_time =
       std::exchange(median_heartbeat_time_, ComputeMedianTime(&NodeState::heartbeat_time));
@@ -50,6 +50,7 @@ std::vector<NodeIdentity> FailureDetector::CastVotes(Revision key_revision, Time
              entry.second < state.silence_start_time + kRenewalLead;
     };
     if (std::ranges::any_of(*quorum_renewal_times, may_support_lease)) continue;
+    if (!state.is_suspect && !may_start_vote(node)) continue;
     state.is_suspect = true;
     state.vote_revision = key_revision;
     suspects.push_back(node);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <utility>
 
@@ -22,8 +23,10 @@ class FailureDetector {
                        Timestamp now);
 
   // Returns the sorted suspects, or none during an outage and its grace period. Call it several times per
-  // heartbeat interval: a long pause between two calls counts as an outage.
-  std::vector<NodeIdentity> CastVotes(Revision key_revision, Timestamp now);
+  // heartbeat interval: a long pause between two calls counts as an outage. A node becomes a suspect only if
+  // `may_start_vote` returns true for it.
+  std::vector<NodeIdentity> CastVotes(Revision key_revision, Timestamp now,
+                                      const std::function<bool(const NodeIdentity&)>& may_start_vote);
 
   // Whether a suspect has been heard again, and waits for a rewrite of the key.
   bool HasVoteToWithdraw(Revision key_revision) const;

@@ -61,15 +61,13 @@ void MembershipAgent::StartLease() {
   monitor_client_.emplace(
       config_.self.identity, config_.monitor_addresses, scheduler_, messenger_,
       MonitorClient::Callbacks{
-          .on_renewed =
-              [this] {
-                outage_lease_->HandleRenewal();
-                UpdateLeaseState();
-              },
+          .on_granted = [this] { UpdateLeaseState(); },
+          .on_renewed = [this] { outage_lease_->HandleRenewal(); },
           .on_revoked = [this] { HandleRevocation(); },
           .on_direct_reply = std::bind_front(&ViewFollower::HandleMonitorVersion, &view_follower_),
           .get_outage_quorum =
-              [this] { return outage_lease_ ? outage_lease_->GetQuorum() : OutageQuorum{}; }});
+              [this] { return outage_lease_ ? outage_lease_->GetQuorum() : OutageQuorum{}; },
+.get_lease_expiry_time = [this] { return GetLeaseExpiryTime(); }});
   outage_lease_.emplace(*this, *monitor_client_, scheduler_, messenger_, [this] { UpdateLeaseState(); });
   registered_timer_.StartAfter(0us);
   if (GetLiveNodes().size() < kMaxRetainedClusterSize) CountFailedNodes();
@@ -120,8 +118,8 @@ void MembershipAgent::StopLease(State next_state) {
 }
 
 Timestamp MembershipAgent::GetMonitorLeaseExpiryTime() const {
-  if (state_ != State::kRegistered || !monitor_client_->GetRenewalTime()) return Timestamp::min();
-  return *monitor_client_->GetRenewalTime() + kLeaseDuration;
+  if (state_ != State::kRegistered || !monitor_client_->GetGrantTime()) return Timestamp::min();
+  return *monitor_client_->GetGrantTime() + kLeaseDuration;
 }
 
 Timestamp MembershipAgent::GetLeaseExpiryTime() const {
@@ -153,7 +151,7 @@ bool MembershipAgent::IsIsolated() const {
 }
 
 bool MembershipAgent::IsControlPlaneReachable() const {
-  return scheduler_.GetNow() < GetMonitorLeaseExpiryTime();
+  return state_ == State::kRegistered && monitor_client_->GetRenewalTime() > scheduler_.GetNow() - kLeaseDuration;
 }
 
 void MembershipAgent::SetLocalSlotsUsed(int slots_used) {

@@ -50,7 +50,8 @@ struct Heartbeat {
   Timestamp send_time;
   // False if the monitor's replies do not arrive. Such a heartbeat counts as silence.
   bool is_receiving_replies = false;
-  // A lower bound, on the monitor's clock, of the node's last renewal.
+  // A lower bound, on the monitor's clock, of the node's last renewal. For a monitor without a view, it can
+  // be kSilenceTimeout before the end of the node's lease instead, and `is_attesting` is then false.
   std::optional<Timestamp> renewal_time;
   // False while a peer may hold its lease by an OutageReport of this node.
   bool is_attesting = false;

@@ -17,6 +17,9 @@ constexpr TimeDelta kIdleDelay = kFailoverDeadline;
 constexpr TimeDelta kWriteRetryInterval = 200ms;
 // A monitor grants no new lease before its first write, and may be the one that completes the majority.
 constexpr TimeDelta kFirstWriteRetryInterval = 50ms;
+// The store is probed while a node has been silent for this long, which precedes the vote by two probes.
+constexpr TimeDelta kSilenceBeforeStoreProbe = kSilenceTimeout / 2;
+constexpr TimeDelta kMaxStoreResponseAge = 2 * kWriteRetryInterval;
 // Counted on the receiver's clock from a time before the votes were sent, so no revocation is sent with the
 // votes of a process that ended this long ago. It must exceed the monitors' round trip by a heartbeat
 // interval.
@@ -171,6 +174,7 @@ void Monitor::RunDetector() {
   if (needs_write && scheduler_.GetNow() >= next_key_write_time_) WriteKey();
   if (!IsRegistered()) return;
   has_run_detector_ = true;
+  ProbeStore();
   PublishVotes();
   RevokeSuspects();
 }
@@ -195,9 +199,31 @@ void Monitor::WriteKey() {
                                      }));
 }
 
+void Monitor::ProbeStore() {
+  const Timestamp now = scheduler_.GetNow();
+  if (now < next_store_probe_time_ || !detector_.HasSilentNode(now - kSilenceBeforeStoreProbe)) return;
+  next_store_probe_time_ = now + kWriteRetryInterval;
+  metadata_store_.ExecuteTransaction({.reads = {{key_}}},
+                                     guard_.Bind([this](const Result<MetadataResponse>& response) {
+                                       if (!response) return counters_.Increment("monitor_store_errors");
+                                       store_response_time_ = scheduler_.GetNow();
+                                     }));
+}
+
+// Without the store, a vote can neither revoke `node` nor be withdrawn, so it would only withhold the lease
+// after the node's return. A monitor that alone is cut from the store follows the others' votes.
+bool Monitor::MayStartVote(const NodeIdentity& node) const {
+  const Timestamp now = scheduler_.GetNow();
+  return store_response_time_ > now - kMaxStoreResponseAge ||
+         std::ranges::any_of(received_votes_, [&](const auto& entry) {
+           return entry.second.arrival_time > now - kVoteLifetime &&
+                  std::ranges::binary_search(entry.second.votes.suspects, node);
+         });
+}
+
 void Monitor::PublishVotes() {
   const Timestamp now = scheduler_.GetNow();
-  RevocationVotes votes{GetKeyRevision(), detector_.CastVotes(GetKeyRevision(), now)};
+  RevocationVotes votes{GetKeyRevision(), detector_.CastVotes(GetKeyRevision(), now, std::bind_front(&Monitor::MayStartVote, this))};
   const bool is_repeat_due = !votes.suspects.empty() && now >= next_publication_time_;
   if (votes.suspects == published_votes_.suspects && !is_repeat_due) return;
   published_votes_ = std::move(votes);

@@ -48,6 +48,8 @@ class Monitor {
   void RunDetector();
   void UpdateIdleState();
   void WriteKey();
+  void ProbeStore();
+  bool MayStartVote(const NodeIdentity& node) const;
   void PublishVotes();
   void SendVotes(const SocketAddress& address);
   void RevokeSuspects();
@@ -70,6 +72,8 @@ class Monitor {
   uint32_t cluster_generation_ = 0;
   std::optional<Revision> registration_revision_;
   Timestamp next_key_write_time_;
+  Timestamp next_store_probe_time_;
+  Timestamp store_response_time_ = Timestamp::min();  // Of the last successful probe.
   RevocationVotes published_votes_;
   Timestamp next_publication_time_;
   // By monitor, this one included.

@@ -7,7 +7,7 @@ namespace {
 constexpr TimeDelta kReplyTimeout = 350ms;
 // Exceeded after one missed reply, which leaves three forwarded heartbeats before the lease ends.
 constexpr TimeDelta kDirectReplyTimeout = kHeartbeatInterval * 3 / 2;
-// A monitor that replies on no path is probably down, so only one heartbeat in this many is forwarded to it.
+// A monitor that has replied on no path for kSilenceTimeout is probably down, so only one heartbeat in this many is forwarded to it.
 constexpr uint32_t kRoundsPerForwardedProbe = 10;
 
 }  // namespace
@@ -30,7 +30,7 @@ MonitorClient::MonitorClient(NodeIdentity self, const std::vector<SocketAddress>
   RONDE_CHECK(!monitor_addresses.empty());
   for (const SocketAddress& address : monitor_addresses) monitors_.push_back({address});
   load_monitor_index_ = ToInteger(self.id) % monitors_.size();
-  for (const MonitorState& monitor : monitors_) SendHeartbeat(monitor);
+  for (MonitorState& monitor : monitors_) SendHeartbeat(monitor);
   heartbeat_timer_.StartPeriodic(kHeartbeatInterval);
 }
 
@@ -80,8 +80,9 @@ void MonitorClient::SelectForwarder() {
 bool MonitorClient::NeedsForwarding(const MonitorState& monitor) const {
   if (!forwarder_index_ || IsReplyingDirectly(monitor)) return false;
   if (!has_direct_majority_) return true;
-  return monitor.direct_reply_time <= scheduler_.GetNow() - kReplyTimeout &&
-         (IsReplying(monitor) || round_count_ % kRoundsPerForwardedProbe == 0);
+  const Timestamp now = scheduler_.GetNow();
+  return monitor.direct_reply_time <= now - kReplyTimeout &&
+         (monitor.reply_time > now - kSilenceTimeout || round_count_ % kRoundsPerForwardedProbe == 0);
 }
 
 void MonitorClient::SendHeartbeats() {
@@ -95,16 +96,23 @@ void MonitorClient::SendHeartbeats() {
     if (monitor.granted_send_time > min_time && monitor.direct_reply_time > min_time) break;
     load_monitor_index_ = (load_monitor_index_ + 1) % monitors_.size();
   }
-  for (const MonitorState& monitor : monitors_) SendHeartbeat(monitor);
+  for (MonitorState& monitor : monitors_) SendHeartbeat(monitor);
 }
 
-void MonitorClient::SendHeartbeat(const MonitorState& monitor) {
+void MonitorClient::SendHeartbeat(MonitorState& monitor) {
   const Timestamp now = scheduler_.GetNow();
   Heartbeat heartbeat{.send_time = now, .is_receiving_replies = IsReplying(monitor), .load = local_load_};
   heartbeat.outage_quorum = PackOutageQuorum(callbacks_.get_outage_quorum());
   if (renewal_time_ && heartbeat.is_receiving_replies) {
     heartbeat.renewal_time = *renewal_time_ + monitor.min_clock_offset;
     heartbeat.is_attesting = now >= attestation_start_time_;
+    // No majority of votes precedes the end of a lease, so a restarted monitor accepts it as a renewal.
+    const Timestamp expiry_time = callbacks_.get_lease_expiry_time();
+    if (!monitor.has_view && expiry_time > *renewal_time_ + kSilenceTimeout) {
+      heartbeat.renewal_time = expiry_time - kSilenceTimeout + monitor.min_clock_offset;
+      heartbeat.is_attesting = false;
+      monitor.extension_request_time = now;
+    }
   }
   if (NeedsForwarding(monitor)) {
     messenger_.Send(monitors_[*forwarder_index_].address,
@@ -126,26 +134,36 @@ void MonitorClient::HandleReply(const SocketAddress& monitor_address, const Hear
   monitor->reply_time = scheduler_.GetNow();
   if (is_direct) monitor->direct_reply_time = monitor->reply_time;
   monitor->min_clock_offset = reply.monitor_time - monitor->reply_time;
+  monitor->has_view = reply.view_version != ViewVersion{};
   if (reply.load_changes && reply.load_changes->requested_cursor == load_cursor_) {
     load_cursor_ = reply.load_changes->next_cursor;
     for (const auto& [node_id, load] : reply.load_changes->loads) remote_loads_[node_id] = load;
   }
   // The last heartbeat counted as silence, so do not wait for the next one.
   if (!was_replying) SendHeartbeat(*monitor);
-  if (reply.outcome == HeartbeatOutcome::kGranted) monitor->ungranted_round_count = 0;
-  if (reply.outcome == HeartbeatOutcome::kGranted && monitor->granted_send_time < reply.heartbeat_send_time) {
-    monitor->granted_send_time = reply.heartbeat_send_time;
-    UpdateRenewalTime();
-  }
+  if (reply.outcome == HeartbeatOutcome::kGranted) HandleGrant(*monitor, reply.heartbeat_send_time);
 }
 
-void MonitorClient::UpdateRenewalTime() {
-  std::vector<std::optional<Timestamp>> send_times;
-  send_times.reserve(monitors_.size());
-  for (const MonitorState& monitor : monitors_) send_times.push_back(monitor.granted_send_time);
-  std::ranges::sort(send_times, std::greater());
-  const std::optional<Timestamp> renewal_time = send_times[send_times.size() / 2];
-  if (std::exchange(renewal_time_, renewal_time) != renewal_time) callbacks_.on_renewed();
+void MonitorClient::HandleGrant(MonitorState& monitor, Timestamp send_time) {
+  monitor.ungranted_round_count = 0;
+  if (send_time <= monitor.granted_send_time) return;
+  monitor.granted_send_time = send_time;
+  if (send_time > monitor.extension_request_time) monitor.renewed_send_time = send_time;
+  const std::optional<Timestamp> previous_grant_time =
+      std::exchange(grant_time_, ComputeMajorityTime(&MonitorState::granted_send_time));
+  const std::optional<Timestamp> previous_renewal_time =
+      std::exchange(renewal_time_, ComputeMajorityTime(&MonitorState::renewed_send_time));
+  if (renewal_time_ != previous_renewal_time) callbacks_.on_renewed();
+  if (grant_time_ != previous_grant_time) callbacks_.on_granted();
+}
+
+std::optional<Timestamp> MonitorClient::ComputeMajorityTime(
+    std::optional<Timestamp> MonitorState::* field) const {
+  std::vector<std::optional<Timestamp>> times;
+  times.reserve(monitors_.size());
+  for (const MonitorState& monitor : monitors_) times.push_back(monitor.*field);
+  std::ranges::sort(times, std::greater());
+  return times[times.size() / 2];
 }
 
 }  // namespace ronde

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "cluster/membership/membership_test_support.h"
+#include "testing/known_issue.h"
 
 namespace ronde {
 namespace {
@@ -114,13 +115,20 @@ TEST(MonitorTest, KeepsNodesThroughStallOfWholeMachine) {
   }
 }
 
+// Pauses node 0 until the monitors have sent its revocation, which takes `latency` to reach the store.
+void DelayRevocation(MembershipTestCluster& cluster, TimeDelta latency) {
+  constexpr TimeDelta kTimeBeforeVotes = kSilenceTimeout - kHeartbeatInterval - 10ms;
+  cluster.nodes[0].host.Pause();
+  cluster.RunFor(kTimeBeforeVotes);
+  cluster.world.GetMetadataService().SetLatency(latency);
+  cluster.RunFor(kDetectionBound - kTimeBeforeVotes);
+}
+
 TEST(MonitorTest, WithholdsLeaseWhileRevocationMayStillBeApplied) {
   for (const bool should_restart_monitors : {false, true}) {
     MembershipTestCluster cluster(5);
     const NodeIdentity identity = cluster.GetIdentity(0);
-    cluster.world.GetMetadataService().SetLatency(450ms);
-    cluster.nodes[0].host.Pause();
-    cluster.RunFor(kDetectionBound);
+    DelayRevocation(cluster, 450ms);
     cluster.nodes[0].host.Resume();
     ASSERT_TRUE(cluster.IsInStore(identity));
     for (size_t index = 0; should_restart_monitors && index < cluster.monitors.size(); ++index) {
@@ -150,9 +158,7 @@ TEST(MonitorTest, GrantsNothingAfterRestartUntilEarlierVotesAreVoid) {
   std::deque<WatchOnlyStore> stores;
   MembershipTestCluster cluster(5);
   const NodeIdentity identity = cluster.GetIdentity(0);
-  cluster.world.GetMetadataService().SetLatency(2s);
-  cluster.nodes[0].host.Pause();
-  cluster.RunFor(kDetectionBound);
+  DelayRevocation(cluster, 2s);
   cluster.world.GetMetadataService().SetLatency(1ms);
   for (size_t index = 0; index < cluster.monitors.size(); ++index) {
     cluster.CrashProcess(cluster.monitors[index]);
@@ -208,14 +214,91 @@ TEST(MonitorTest, IgnoresDelayedVotesOfEarlierProcess) {
 TEST(MonitorTest, VoidsDelayedRevocationByWithdrawingVotes) {
   MembershipTestCluster cluster(5);
   const NodeIdentity identity = cluster.GetIdentity(0);
-  cluster.world.GetMetadataService().SetLatency(5s);
-  cluster.nodes[0].host.Pause();
-  cluster.RunFor(kDetectionBound);
+  DelayRevocation(cluster, 5s);
   cluster.world.GetMetadataService().SetLatency(1ms);
   cluster.nodes[0].host.Resume();
   cluster.RunFor(10s);
   EXPECT_TRUE(cluster.IsInStore(identity));
   EXPECT_TRUE(cluster.HasLease(0));
+}
+
+TEST(MonitorTest, GrantsNodeThatReturnsWhileStoreIsDown) {
+  MembershipTestCluster cluster(5);
+  cluster.world.GetMetadataService().SetAvailable(false);
+  for (const TimeDelta duration : {700ms, 3000ms}) {
+    cluster.nodes[0].host.Pause();
+    cluster.SetNodesIsolated({1}, true);
+    cluster.RunFor(duration);
+    cluster.nodes[0].host.Resume();
+    cluster.SetNodesIsolated({1}, false);
+    EXPECT_TRUE(cluster.RunUntil([&] { return cluster.IsConverged(); }, 2 * kHeartbeatInterval));
+  }
+  cluster.world.GetMetadataService().SetAvailable(true);
+  cluster.RunFor(2s);
+  EXPECT_EQ(cluster.SumCounter("monitor_revocations"), 0);
+}
+
+TEST(MonitorTest, KnownIssueStoreThatFailsJustBeforeRevocationLeavesNodeWithoutLease) {
+  MembershipTestCluster cluster(5);
+  DelayRevocation(cluster, 1s);
+  cluster.world.GetMetadataService().SetAvailable(false);
+  cluster.nodes[0].host.Resume();
+  ExpectKnownIssue("3.3", cluster.RunUntil([&] { return cluster.HasLease(0); }, kFailoverDeadline));
+  cluster.world.GetMetadataService().SetLatency(1ms);
+  cluster.world.GetMetadataService().SetAvailable(true);
+  EXPECT_TRUE(cluster.RunUntil([&] { return cluster.IsConverged(); }, 1s));
+}
+
+TEST(MonitorTest, RevokesWhileMostMonitorsAreCutFromStore) {
+  MembershipTestCluster cluster(5);
+  const NodeIdentity identity = cluster.GetIdentity(0);
+  for (const size_t index : {0, 1, 2, 3})
+    cluster.world.GetMetadataService().SetReachable(cluster.monitors[index].host, false);
+  cluster.CrashProcess(cluster.nodes[0]);
+  EXPECT_TRUE(cluster.RunUntil([&] { return !cluster.IsInStore(identity); }, kDetectionBound + 25ms));
+}
+
+TEST(MonitorTest, GetsForwardedHeartbeatsBeforeItsSilenceTimeout) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    MembershipTestCluster cluster(5, seed);
+    cluster.RunFor(static_cast<int>(seed) * kHeartbeatInterval);
+    const uint64_t write_count = cluster.SumCounter("monitor_key_writes");
+    for (const size_t index : {0, 1})
+      cluster.world.GetNetwork().SetPartitioned(cluster.nodes[0].host, cluster.monitors[index].host, true);
+    cluster.RunFor(2s);
+    // The withdrawal of a vote is a write.
+    EXPECT_EQ(cluster.SumCounter("monitor_key_writes"), write_count) << "seed=" << seed;
+  }
+}
+
+// The nodes hold their leases by their peers' reports, and the store stays down.
+void RestartMonitorsWithoutStore(MembershipTestCluster& cluster) {
+  cluster.SetControlPlaneRunning(false);
+  cluster.RunFor(2s);
+  for (size_t index = 0; index < cluster.monitors.size(); ++index) cluster.StartMonitor(index);
+}
+
+TEST(MonitorTest, ExtendsOutageLeasesAfterRestartWithoutMetadataStore) {
+  for (const size_t node_count : {6, 40}) {
+    MembershipTestCluster cluster(node_count);
+    RestartMonitorsWithoutStore(cluster);
+    cluster.RunFor(1s);
+    for (size_t index = 0; index < node_count / 2; ++index) cluster.CrashProcess(cluster.nodes[index]);
+    cluster.RunFor(1s);
+    cluster.world.GetMetadataService().SetAvailable(true);
+    cluster.RunFor(2s);
+    EXPECT_EQ(cluster.SumCounter("membership_lease_losses"), 0);
+    EXPECT_EQ(cluster.SumCounter("monitor_revocations"), node_count / 2);
+  }
+}
+
+TEST(MonitorTest, NodesWithExtendedLeasesKeepSupportingAPeerWithoutExtension) {
+  MembershipTestCluster cluster(5);
+  RestartMonitorsWithoutStore(cluster);
+  for (const auto& monitor : cluster.monitors)
+    cluster.world.GetNetwork().SetPartitioned(cluster.nodes[0].host, monitor.host, true);
+  cluster.RunFor(3s);
+  EXPECT_EQ(cluster.SumCounter("membership_lease_losses"), 0);
 }
 
 TEST(MonitorTest, RevokesWithinOneGracePeriodAfterControlPlaneReturns) {
