@@ -5,11 +5,31 @@ namespace {
 
 // The median heartbeat is normally less than one interval old.
 constexpr TimeDelta kOutageTimeout = 400ms;
+// A single node has no peer that could support its lease.
+constexpr uint32_t kMinOutageClusterSize = 2;
 
 }  // namespace
 
 void FailureDetector::AddNode(const NodeIdentity& node, Timestamp silence_start_time) {
   nodes_[node] = {.silence_start_time = silence_start_time};
+}
+
+uint32_t FailureDetector::ComputeMinClusterSize(Timestamp max_heard_time) const {
+  auto size = static_cast<uint32_t>(nodes_.size());
+  for (const auto& [node, state] : nodes_) {
+    if (state.silence_start_time <= max_heard_time &&
+        state.outage_quorum.cluster_size >= kMinOutageClusterSize)
+      size = std::min(size, state.outage_quorum.cluster_size);
+  }
+  return size;
+}
+
+void FailureDetector::AssumeClusterSize(uint32_t cluster_size) {
+  for (auto& [node, state] : nodes_) {
+    if (state.heartbeat_time == Timestamp::min())
+      state.outage_quorum = {Incarnation{ToInteger(view_version_)},
+                             std::max(cluster_size, kMinOutageClusterSize)};
+  }
 }
 
 bool FailureDetector::HandleHeartbeat(const NodeIdentity& node, const Heartbeat& heartbeat,
@@ -28,7 +48,8 @@ bool FailureDetector::HandleHeartbeat(const NodeIdentity& node, const Heartbeat&
   return state.vote_revision < key_revision;
 }
 
-std::vector<NodeIdentity> FailureDetector::CastVotes(Revision key_revision, Timestamp now, const std::function<bool(const NodeIdentity&)>& may_start_vote) {
+std::vector<NodeIdentity> FailureDetector::CastVotes(
+    Revision key_revision, Timestamp now, const std::function<bool(const NodeIdentity&)>& may_start_vote) {
   // The previous value also reveals a pause of this process.
   const Timestamp previous_time =
       std::exchange(median_heartbeat_time_, ComputeMedianTime(&NodeState::heartbeat_time));
@@ -83,8 +104,8 @@ std::map<OutageQuorum, Timestamp> FailureDetector::ComputeQuorumRenewalTimes() c
   for (const auto& [declaring_node, declaring_state] : nodes_) {
     const OutageQuorum& quorum = declaring_state.outage_quorum;
     const bool is_view_behind = ToInteger(view_version_) < ToInteger(quorum.max_incarnation);
-    if (quorum.cluster_size < 2 || (!is_view_behind && quorum.cluster_size >= nodes_.size()) ||
-        renewal_times.contains(quorum))
+    if (quorum.cluster_size < kMinOutageClusterSize ||
+        (!is_view_behind && quorum.cluster_size >= nodes_.size()) || renewal_times.contains(quorum))
       continue;
     std::vector<Timestamp> times;
     for (const auto& [node, state] : nodes_) {

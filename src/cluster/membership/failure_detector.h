@@ -17,6 +17,11 @@ class FailureDetector {
   void RemoveNode(const NodeIdentity& node) { nodes_.erase(node); }
   // Of the view that the added nodes form.
   void SetViewVersion(ViewVersion version) { view_version_ = version; }
+  // The smallest cluster size that a node has declared, or can declare in the current view. It skips the
+  // nodes that count as heard after `max_heard_time`.
+  uint32_t ComputeMinClusterSize(Timestamp max_heard_time = Timestamp::max()) const;
+  // Assumes `cluster_size` as the declaration of each node that has not been heard.
+  void AssumeClusterSize(uint32_t cluster_size);
 
   // Returns whether the heartbeat is granted. `key_revision` is that of the monitor's key.
   bool HandleHeartbeat(const NodeIdentity& node, const Heartbeat& heartbeat, Revision key_revision,

@@ -65,9 +65,8 @@ void MembershipAgent::StartLease() {
           .on_renewed = [this] { outage_lease_->HandleRenewal(); },
           .on_revoked = [this] { HandleRevocation(); },
           .on_direct_reply = std::bind_front(&ViewFollower::HandleMonitorVersion, &view_follower_),
-          .get_outage_quorum =
-              [this] { return outage_lease_ ? outage_lease_->GetQuorum() : OutageQuorum{}; },
-.get_lease_expiry_time = [this] { return GetLeaseExpiryTime(); }});
+          .get_outage_quorum = [this] { return outage_lease_ ? outage_lease_->GetQuorum() : OutageQuorum{}; },
+          .get_lease_expiry_time = [this] { return GetLeaseExpiryTime(); }});
   outage_lease_.emplace(*this, *monitor_client_, scheduler_, messenger_, [this] { UpdateLeaseState(); });
   registered_timer_.StartAfter(0us);
   if (GetLiveNodes().size() < kMaxRetainedClusterSize) CountFailedNodes();
@@ -151,7 +150,8 @@ bool MembershipAgent::IsIsolated() const {
 }
 
 bool MembershipAgent::IsControlPlaneReachable() const {
-  return state_ == State::kRegistered && monitor_client_->GetRenewalTime() > scheduler_.GetNow() - kLeaseDuration;
+  return state_ == State::kRegistered &&
+         monitor_client_->GetRenewalTime() > scheduler_.GetNow() - kLeaseDuration;
 }
 
 void MembershipAgent::SetLocalSlotsUsed(int slots_used) {

@@ -20,6 +20,8 @@ constexpr TimeDelta kFirstWriteRetryInterval = 50ms;
 // The store is probed while a node has been silent for this long, which precedes the vote by two probes.
 constexpr TimeDelta kSilenceBeforeStoreProbe = kSilenceTimeout / 2;
 constexpr TimeDelta kMaxStoreResponseAge = 2 * kWriteRetryInterval;
+// Between two rewrites of the key as a probe. Each one is sent to all watchers, and voids earlier votes.
+constexpr TimeDelta kWriteProbeDelay = 2s;
 // Counted on the receiver's clock from a time before the votes were sent, so no revocation is sent with the
 // votes of a process that ended this long ago. It must exceed the monitors' round trip by a heartbeat
 // interval.
@@ -27,6 +29,9 @@ constexpr TimeDelta kVoteLifetime = 3 * kHeartbeatInterval;
 // A node that renewed at most this long before the monitor's start cannot have a majority of votes against it
 // until the earlier process's votes have expired.
 constexpr TimeDelta kMaxRenewalAgeAtStart = kSilenceTimeout - kVoteLifetime - kClockMargin;
+// A new cluster grows during this time, and a size that is too low would block revocations after a restart.
+// So the first one is stored earlier only for a node that misses a registration.
+constexpr TimeDelta kQuorumSizeCreationDelay = 1min;
 // With the voters' conditions, this stays below the store's limit of 128.
 constexpr size_t kMaxRevocationBatchSize = 100;
 // The media that a monitor passes on as a detour must not delay its heartbeats, or etcd on the same host.
@@ -49,6 +54,7 @@ Monitor::Monitor(Config config, Scheduler& scheduler, Messenger& messenger, Meta
       metadata_store_(metadata_store),
       counters_(counters),
       start_time_(scheduler.GetNow()),
+      stored_quorum_size_(config_.address, scheduler, metadata_store),
       load_table_(scheduler.GenerateRandom()),
       directory_(metadata_store, {.on_node_added = [this](const NodeRecord& node) { AddNode(node.identity); },
                                   .on_node_revoked =
@@ -95,7 +101,8 @@ void Monitor::AddNode(const NodeIdentity& node) {
 
 void Monitor::HandleDirectoryUpdate() {
   detector_.SetViewVersion(directory_.GetVersion());
-  activity_time_ = scheduler_.GetNow();
+  activity_time_ = store_response_time_ = scheduler_.GetNow();
+  min_view_size_ = std::min(min_view_size_, static_cast<uint32_t>(directory_.GetNodes().size()));
   // Revisions of different generations are not comparable.
   if (std::exchange(cluster_generation_, directory_.GetClusterGeneration()) ==
       directory_.GetClusterGeneration())
@@ -139,7 +146,8 @@ HeartbeatOutcome Monitor::DecideOutcome(const NodeIdentity& node, const Heartbea
   if (!IsRegistered()) {
     if (!CanGrantBeforeRegistration(node, heartbeat)) return HeartbeatOutcome::kWithheld;
     // A later vote must count the silence from this grant.
-    detector_.HandleHeartbeat(node, {.is_receiving_replies = true}, GetKeyRevision(), scheduler_.GetNow());
+    detector_.HandleHeartbeat(node, {.is_receiving_replies = true, .outage_quorum = heartbeat.outage_quorum},
+                              GetKeyRevision(), scheduler_.GetNow());
     return HeartbeatOutcome::kGranted;
   }
   if (detector_.HandleHeartbeat(node, heartbeat, GetKeyRevision(), scheduler_.GetNow())) {
@@ -173,7 +181,9 @@ void Monitor::RunDetector() {
   const bool needs_write = !IsRegistered() || detector_.HasVoteToWithdraw(GetKeyRevision());
   if (needs_write && scheduler_.GetNow() >= next_key_write_time_) WriteKey();
   if (!IsRegistered()) return;
-  has_run_detector_ = true;
+  if (!std::exchange(has_run_detector_, true))
+    detector_.AssumeClusterSize(std::min(min_view_size_, stored_quorum_size_.GetSize().value_or(UINT32_MAX)));
+  StoreQuorumSize();
   ProbeStore();
   PublishVotes();
   RevokeSuspects();
@@ -191,12 +201,23 @@ void Monitor::WriteKey() {
   next_key_write_time_ =
       scheduler_.GetNow() + (registration_revision_ ? kWriteRetryInterval : kFirstWriteRetryInterval);
   counters_.Increment("monitor_key_writes");
-  metadata_store_.ExecuteTransaction({.writes = {{key_, std::string(kMonitorRecordVersion)}}},
-                                     guard_.Bind([this](const Result<MetadataResponse>& response) {
-                                       if (!response) return counters_.Increment("monitor_store_errors");
-                                       if (!registration_revision_)
-                                         registration_revision_ = response->revision;
-                                     }));
+  metadata_store_.ExecuteTransaction(
+      {.writes = {{key_, std::string(kMonitorRecordVersion)}}, .reads = {{stored_quorum_size_.GetKey()}}},
+      guard_.Bind([this](const Result<MetadataResponse>& response) {
+        if (!response) return counters_.Increment("monitor_store_errors");
+        if (registration_revision_) return;
+        registration_revision_ = response->revision;
+        stored_quorum_size_.HandleRead(response->reads.at(0));
+      }));
+}
+
+void Monitor::StoreQuorumSize() {
+  const Timestamp now = scheduler_.GetNow();
+  const bool has_missed_registration =
+      detector_.ComputeMinClusterSize(now - kSilenceBeforeStoreProbe) < directory_.GetNodes().size();
+  if (stored_quorum_size_.GetSize() || has_missed_registration ||
+      now - start_time_ >= kQuorumSizeCreationDelay)
+    stored_quorum_size_.UpdateSize(detector_.ComputeMinClusterSize());
 }
 
 void Monitor::ProbeStore() {
@@ -204,10 +225,18 @@ void Monitor::ProbeStore() {
   if (now < next_store_probe_time_ || !detector_.HasSilentNode(now - kSilenceBeforeStoreProbe)) return;
   next_store_probe_time_ = now + kWriteRetryInterval;
   metadata_store_.ExecuteTransaction({.reads = {{key_}}},
-                                     guard_.Bind([this](const Result<MetadataResponse>& response) {
-                                       if (!response) return counters_.Increment("monitor_store_errors");
-                                       store_response_time_ = scheduler_.GetNow();
-                                     }));
+                                     guard_.Bind(std::bind_front(&Monitor::HandleProbeResponse, this)));
+}
+
+// If the store is slower than a request's timeout, the watch still delivers a write.
+void Monitor::HandleProbeResponse(const Result<MetadataResponse>& response) {
+  const Timestamp now = scheduler_.GetNow();
+  if (response) {
+    store_response_time_ = now;
+    return;
+  }
+  counters_.Increment("monitor_store_errors");
+  if (published_votes_.suspects.empty() && now >= next_key_write_time_ + kWriteProbeDelay) WriteKey();
 }
 
 // Without the store, a vote can neither revoke `node` nor be withdrawn, so it would only withhold the lease
@@ -223,7 +252,8 @@ bool Monitor::MayStartVote(const NodeIdentity& node) const {
 
 void Monitor::PublishVotes() {
   const Timestamp now = scheduler_.GetNow();
-  RevocationVotes votes{GetKeyRevision(), detector_.CastVotes(GetKeyRevision(), now, std::bind_front(&Monitor::MayStartVote, this))};
+  RevocationVotes votes{GetKeyRevision(), detector_.CastVotes(GetKeyRevision(), now,
+                                                              std::bind_front(&Monitor::MayStartVote, this))};
   const bool is_repeat_due = !votes.suspects.empty() && now >= next_publication_time_;
   if (votes.suspects == published_votes_.suspects && !is_repeat_due) return;
   published_votes_ = std::move(votes);

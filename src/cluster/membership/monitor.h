@@ -6,6 +6,7 @@
 #include "cluster/membership/failure_detector.h"
 #include "cluster/membership/messenger.h"
 #include "cluster/membership/node_directory.h"
+#include "cluster/membership/stored_quorum_size.h"
 #include "cluster/membership/view_server.h"
 
 namespace ronde {
@@ -48,7 +49,9 @@ class Monitor {
   void RunDetector();
   void UpdateIdleState();
   void WriteKey();
+  void StoreQuorumSize();
   void ProbeStore();
+  void HandleProbeResponse(const Result<MetadataResponse>& response);
   bool MayStartVote(const NodeIdentity& node) const;
   void PublishVotes();
   void SendVotes(const SocketAddress& address);
@@ -66,14 +69,16 @@ class Monitor {
   Timestamp activity_time_ = start_time_;  // Of the last event that ends the idle state.
   bool is_idle_ = false;
   FailureDetector detector_;
+  StoredQuorumSize stored_quorum_size_;
   LoadTable load_table_;
   NodeDirectory directory_;
   ViewServer view_server_;
   uint32_t cluster_generation_ = 0;
+  uint32_t min_view_size_ = UINT32_MAX;  // Since the start of this process.
   std::optional<Revision> registration_revision_;
   Timestamp next_key_write_time_;
   Timestamp next_store_probe_time_;
-  Timestamp store_response_time_ = Timestamp::min();  // Of the last successful probe.
+  Timestamp store_response_time_ = Timestamp::min();  // Of the last successful probe or watch event.
   RevocationVotes published_votes_;
   Timestamp next_publication_time_;
   // By monitor, this one included.

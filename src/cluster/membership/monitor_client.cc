@@ -7,7 +7,8 @@ namespace {
 constexpr TimeDelta kReplyTimeout = 350ms;
 // Exceeded after one missed reply, which leaves three forwarded heartbeats before the lease ends.
 constexpr TimeDelta kDirectReplyTimeout = kHeartbeatInterval * 3 / 2;
-// A monitor that has replied on no path for kSilenceTimeout is probably down, so only one heartbeat in this many is forwarded to it.
+// A monitor that has replied on no path for kSilenceTimeout is probably down, so only one heartbeat in this
+// many is forwarded to it.
 constexpr uint32_t kRoundsPerForwardedProbe = 10;
 
 }  // namespace

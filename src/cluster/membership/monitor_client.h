@@ -49,7 +49,7 @@ class MonitorClient {
     std::optional<Timestamp> granted_send_time;
     std::optional<Timestamp> renewed_send_time;
     Timestamp extension_request_time = Timestamp::min();
-    bool has_view = true;  // False if its process has not reached the metadata store yet.
+    bool has_view = true;               // False if its process has not reached the metadata store yet.
     int64_t ungranted_round_count = 0;  // Since the last grant arrived.
   };
 

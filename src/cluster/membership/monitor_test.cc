@@ -258,6 +258,14 @@ TEST(MonitorTest, RevokesWhileMostMonitorsAreCutFromStore) {
   EXPECT_TRUE(cluster.RunUntil([&] { return !cluster.IsInStore(identity); }, kDetectionBound + 25ms));
 }
 
+TEST(MonitorTest, RevokesWhileEveryRequestToStoreTimesOut) {
+  MembershipTestCluster cluster(5);
+  const NodeIdentity identity = cluster.GetIdentity(0);
+  cluster.world.GetMetadataService().SetLatency(600ms);
+  cluster.CrashProcess(cluster.nodes[0]);
+  EXPECT_TRUE(cluster.RunUntil([&] { return !cluster.IsInStore(identity); }, 3300ms));
+}
+
 TEST(MonitorTest, GetsForwardedHeartbeatsBeforeItsSilenceTimeout) {
   for (uint64_t seed = 1; seed <= 10; ++seed) {
     MembershipTestCluster cluster(5, seed);

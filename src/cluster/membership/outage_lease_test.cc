@@ -175,13 +175,63 @@ TEST(OutageLeaseTest, NodesThatRegisterDuringPartitionDoNotOutvoteTheLeaseHolder
   EXPECT_TRUE(cluster.RunUntil([&] { return !cluster.IsInStore(identity); }, 2s));
 }
 
-TEST(OutageLeaseTest, KnownIssueRestartedMonitorsCountNodesThatRegisterDuringPartition) {
-  MembershipTestCluster cluster(3);
-  cluster.should_check_leases = false;
-  CutOffMajority(cluster);
+void RestartControlPlane(MembershipTestCluster& cluster) {
   cluster.SetControlPlaneRunning(false);
   cluster.SetControlPlaneRunning(true);
+}
+
+TEST(OutageLeaseTest, NewNodesDoNotOutvoteTheLeaseHoldersAfterRestartsOfTheMonitors) {
+  MembershipTestCluster cluster(3);
+  CutOffMajority(cluster);
+  RestartControlPlane(cluster);
   AddTwoNodes(cluster);
+  RestartControlPlane(cluster);
+  cluster.RunFor(3s);
+  EXPECT_TRUE(cluster.HasLease(0));
+  EXPECT_EQ(cluster.SumCounter("monitor_revocations"), 0);
+
+  // Once all nodes have declared a view of five, restarted monitors revoke the two oldest.
+  cluster.SetNodesIsolated({0, 1}, false);
+  cluster.RunFor(1s);
+  for (const size_t index : {0, 1}) cluster.CrashProcess(cluster.nodes[index]);
+  RestartControlPlane(cluster);
+  cluster.RunFor(kGracePeriod + 500ms);
+  EXPECT_EQ(cluster.SumCounter("monitor_revocations"), 2);
+}
+
+void SetStoreReachableByMonitors(MembershipTestCluster& cluster, bool is_reachable) {
+  for (const auto& monitor : cluster.monitors)
+    cluster.world.GetMetadataService().SetReachable(monitor.host, is_reachable);
+}
+
+// The first view of the restarted monitors has the new nodes.
+void AddNodesBeforeMonitorsRegister(MembershipTestCluster& cluster) {
+  SetStoreReachableByMonitors(cluster, false);
+  CutOffMajority(cluster);
+  RestartControlPlane(cluster);
+  AddTwoNodes(cluster);
+  SetStoreReachableByMonitors(cluster, true);
+  cluster.RunFor(3s);
+}
+
+TEST(OutageLeaseTest, NodesThatRegisterBeforeRestartedMonitorsDoNotOutvoteTheLeaseHolders) {
+  MembershipTestCluster cluster(3);
+  cluster.world.RunFor(1min);
+  AddNodesBeforeMonitorsRegister(cluster);
+  EXPECT_TRUE(cluster.HasLease(4));
+  EXPECT_EQ(cluster.SumCounter("monitor_revocations"), 0);
+}
+
+TEST(OutageLeaseTest, KnownIssueRestartedMonitorsMissAViewThatShrankWhileTheyWereCutFromStore) {
+  MembershipTestCluster cluster(5);
+  cluster.should_check_leases = false;
+  SetStoreReachableByMonitors(cluster, false);
+  for (const size_t index : {3, 4}) {
+    cluster.nodes[index].should_rejoin = false;
+    cluster.nodes[index].agent->Deregister();
+  }
+  cluster.RunFor(31s);
+  AddNodesBeforeMonitorsRegister(cluster);
   ExpectKnownIssue("LEAK-15", cluster.IsInStore(cluster.GetIdentity(0)) || !cluster.HasLease(0));
 }
 
