@@ -72,9 +72,11 @@ TEST_F(RecordingOutageTest, TellsCallWithoutCamerasOfItsFailedWriter) {
 
 TEST_F(RecordingOutageTest, ReportsWriterThatHasLostItsLease) {
   const ScriptedParticipant& alice = JoinWithoutCamera(/*has_microphone=*/true);
-  SetMetadataAvailable(false);
+  // The store fails after the monitors have probed it, so they vote and cannot withdraw their votes.
   cluster_.SetNodePaused(encoder_index_, true);
-  world_.RunFor(1500ms);
+  world_.RunFor(490ms);
+  SetMetadataAvailable(false);
+  world_.RunFor(1010ms);
   cluster_.SetNodePaused(encoder_index_, false);
   world_.RunFor(2500ms);
   for (int second = 5; second < 15; ++second) {
