@@ -1,13 +1,23 @@
 # Known issue 3.3: node without lease or revocation
 
-**Open.** While etcd is down, a node that is partly cut off can lose its lease without being replaced, and its composites stop for seconds.
+**Partly fixed.** The developers found it with [random faults](random_faults.md): while etcd was down, a composite stopped for 3.4 s. On real
+processes, one pause of 1.5 s during an outage left a node without a lease.
 
-The developers recorded it in [random_faults.md](random_faults.md). No fix was attempted when this test was added.
+**Causes.** Monitors voted while etcd was down. Such a vote revokes nobody, and only a write to etcd withdraws it. Also, a node forwarded only
+one heartbeat in ten to a monitor that it was cut from, so that monitor often voted first.
 
-**Cause.** A revocation needs etcd and three monitors.
+**Fix.** A monitor starts a vote only after a recent answer from etcd, or after another monitor's vote. A node forwards every heartbeat from 350
+to 600 ms of a monitor's silence. Both only omit votes, which the Spin models allow at any time.
 
-**Expected failure.** `tests/faults/known_issues/node_without_lease_or_revocation.toml`, the workload of random seed 540004830, violates
-`composite_deadline`: a composite stops for 3,434 ms. It depends on one simulated history, so a pass after an unrelated change shows no fix.
+**Failed attempt.** With a read as the only probe, an etcd that is slower than the timeout of 1 s would never get a revocation. After a failed
+read the monitor now rewrites its key, and takes the watch event as the answer.
 
-**Why it is not fixed.** A successor needs a new epoch, which is a write to etcd. Letting the node write without a lease is unsafe: three votes are
-outstanding, and the revocation that they allow can still be applied when etcd returns.
+**Cost.** Five reads per second and monitor while a node is silent. A node that died in an outage was revoked 249 ms after etcd's start instead of
+146 (real processes, one run each). If etcd's round trip is 1.2 s, a simulated revocation takes about 3 s.
+
+**Tests.** `GrantsNodeThatReturnsWhileStoreIsDown` and `GetsForwardedHeartbeatsBeforeItsSilenceTimeout` of `MonitorTest`, and
+`tests/faults/regressions/node_without_lease_or_revocation.toml`. Three tests of delayed revocations and `ReportsWriterThatHasLostItsLease` need
+outstanding votes, so their fault of etcd now begins 490 ms into the node's pause instead of with it.
+
+**Open.** If etcd fails in the 400 ms before the votes, or three monitors restart while the node has no lease, a revocation may be under way,
+and a grant would be unsafe. `MonitorTest.KnownIssueStoreThatFailsJustBeforeRevocationLeavesNodeWithoutLease` is expected to fail.

@@ -1,11 +1,17 @@
 # Known issue 5.13: slow composite in control outages
 
-**Open.** During overlapping outages of control hosts, a composite can fall to 14 frames/s for 6 s.
+**Fixed.** The developers found it with [random faults](random_faults.md): a composite averaged 14 frames/s for 6.5 s.
 
-The developers recorded it in [random_faults.md](random_faults.md). No fix was attempted when this test was added.
+**Cause.** It stood still for over 3 s without a lease. The monitors had restarted while etcd was down, and granted only nodes that had renewed
+just before their start, which none had. The nodes depended on each other's reports, and lost those when half of them failed, beside three
+running monitors.
 
-**Cause.** Not traced.
+**Fix.** While a node holds any lease, no majority of votes exists against it. So it states the end of its lease to a monitor that has no view,
+in place of its last renewal. The monitor's rule and the message format are unchanged. `models/lease.pml` has the new step.
 
-**Expected failure.** `tests/faults/known_issues/slow_composite_in_control_outages.toml`, the workload of random seed 516005871, violates
-`budget`: a composite runs at 14.3 frames/s for 6.5 s. It depends on one simulated history, so a pass after an unrelated change shows no
-fix.
+**Failed attempt.** The first version counted such a grant as a renewal. By reading, renewed nodes stop answering outage probes, so a peer
+without the extension, such as one of 0.2.0, would have lost its lease until etcd's return.
+
+**Tests.** `ExtendsOutageLeasesAfterRestartWithoutMetadataStore` and `NodesWithExtendedLeasesKeepSupportingAPeerWithoutExtension` of `MonitorTest`,
+and `tests/faults/regressions/slow_composite_in_control_outages.toml`. On real processes, the last two of five nodes lost their leases before
+the fix, and keep them now.
