@@ -71,6 +71,12 @@ std::optional<Timestamp> AudioMixer::FindLastTick(ParticipantId participant_id) 
   return buffer != buffers_.end() ? std::optional(buffer->second.GetLastTickTime()) : std::nullopt;
 }
 
+std::optional<FramePosition> AudioMixer::FindBacklogStart(ParticipantId participant_id) const {
+  const auto buffer = buffers_.find(participant_id);
+  if (buffer == buffers_.end() || !buffer->second.HasBacklog()) return std::nullopt;
+  return buffer->second.GetFirstEntry().packet->position;
+}
+
 TimeDelta AudioMixer::FlushBuffers() {
   for (; !AreBuffersEmpty(); tick_time_ += kAudioPacketDuration) {
     SelectInputs();

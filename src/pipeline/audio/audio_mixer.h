@@ -38,6 +38,8 @@ class AudioMixer {
   void SkipPacket(ParticipantId participant_id, FramePosition position, Timestamp tick_time);
   // Returns nothing if the source has had no packet for a while.
   std::optional<Timestamp> FindLastTick(ParticipantId participant_id) const;
+  // Returns the position of the source's next packet, if `JitterBuffer::HasBacklog`.
+  std::optional<FramePosition> FindBacklogStart(ParticipantId participant_id) const;
   // Drops the buffered packets of each source for which `should_discard` returns true.
   void DiscardBuffers(const std::function<bool(ParticipantId, const JitterBuffer&)>& should_discard) {
     std::erase_if(buffers_, [&](const auto& entry) { return should_discard(entry.first, entry.second); });

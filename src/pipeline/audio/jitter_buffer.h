@@ -45,8 +45,9 @@ class JitterBuffer {
   // True if it holds more than any jitter needs, as after a stall.
   bool HasBacklog() const;
   bool HasEntry(Timestamp tick_time) const { return !IsEmpty() && entries_.front().tick_time <= tick_time; }
-  // Requires an entry.
+  // These require an entry.
   Entry TakeEntry();
+  const Entry& GetFirstEntry() const { return entries_.front(); }
   // True if the buffer is empty, and its jitter estimate is out of date.
   bool IsExpired(Timestamp now) const;
 

@@ -16,7 +16,7 @@ constexpr TimeDelta kInconclusiveBurstTimeout = 2s;
 constexpr TimeDelta kSpeakerLifetime = 10min;
 // Audio beyond a writer's last frame is played with its successor's first segment, which is longer.
 constexpr TimeDelta kMaxHandoverBacklog = 800ms;
-// Late audio is reported with the next frame. A longer interval makes the edges keep more packets.
+// Late audio and a backlog are reported with each frame. A longer interval makes the edges keep more packets.
 constexpr TimeDelta kReportInterval = 500ms;
 
 Timestamp GetArrivalTime(const Frame& packet, TimeDelta transit_time) {
@@ -84,8 +84,10 @@ void RecordingAudio::ReportProgress() {
     // The subscriptions attach first, so that no packet falls between them and the response.
     next_report_time_ = now + kBurstTimeout;
   }
-  if (now < next_report_time_) return;
-  next_report_time_ = now + kReportInterval;
+  const bool has_backlog = std::ranges::any_of(
+      speakers_, [&](const auto& entry) { return mixer_.FindBacklogStart(entry.first).has_value(); });
+  if (now < next_report_time_ && !has_backlog) return;
+  next_report_time_ = has_backlog ? now : now + kReportInterval;
   // A first burst may continue a stall, whose length the edge knows only at its end.
   const bool has_first_burst = std::ranges::any_of(speakers_, [](const auto& entry) {
     const std::optional<Burst>& burst = entry.second.burst;
@@ -98,10 +100,12 @@ AudioPositions RecordingAudio::GetWrittenPositions() const {
   AudioPositions positions;
   for (const auto& [participant_id, speaker] : speakers_) {
     if (scheduler_.GetNow() - speaker.arrival_time > kAudioCollectionDuration) continue;
-    FramePosition& position = positions[participant_id] = speaker.position;
-    if (!speaker.burst || speaker.burst->packets.empty()) continue;
-    position = speaker.burst->packets.front()->position;
-    position.capture_time -= 1us;
+    std::optional<FramePosition> next = mixer_.FindBacklogStart(participant_id);
+    const bool has_backlog = next.has_value();
+    if (!next && speaker.burst && !speaker.burst->packets.empty())
+      next = speaker.burst->packets.front()->position;
+    positions[participant_id] = {
+        next ? FramePosition{next->generation, next->capture_time - 1us} : speaker.position, has_backlog};
   }
   return positions;
 }

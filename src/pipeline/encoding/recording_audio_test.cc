@@ -188,6 +188,27 @@ TEST_F(RecordingAudioTest, StopKeepsSpeechThatFollowedALastingDelay) {
   ExpectCompleteEnd();
 }
 
+TEST_F(RecordingAudioTest, SuccessorSavesTheBacklogOfAWriterThatIsCutOff) {
+  for (TimeDelta time = 1s; time < 9s; time += 20ms)
+    ScheduleSpeech(time, time + 20ms, 20ms, std::min<TimeDelta>(time + 2s, 6s));
+  RunFor(origin + 9100ms - cluster.world.GetNow());
+  const auto set_blocked = [&](bool is_blocked) {
+    cluster.world.GetNetwork().SetBlocked(cluster.nodes.GetNode(0).host, cluster.nodes.GetNode(1).host,
+                                          is_blocked);
+  };
+  set_blocked(true);
+  const uint32_t last_sequence = cluster.recordings.at(0).audio.back().second->sequence;
+  ASSERT_LT(last_sequence + 50, send_times.size());
+  InterruptWriter(3s);
+  set_blocked(false);
+  RunFor(3s);
+  const auto& packets = cluster.recordings.at(1).audio;
+  ASSERT_FALSE(packets.empty());
+  EXPECT_NEAR(packets.front().second->sequence, last_sequence, 2);
+  EXPECT_EQ(packets.front().second->sequence + packets.size(), send_times.size());
+  EXPECT_LE(std::chrono::abs(packets.back().first - composite_origin - send_times.back()), 25ms);
+}
+
 TEST_F(RecordingAudioTest, KeepsStalledSpeechThatArrivesBetweenTwoWriters) {
   ScheduleSpeech(1s, 5s, 20ms, 5s);
   RunFor(4200ms);

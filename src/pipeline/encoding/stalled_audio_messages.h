@@ -13,8 +13,15 @@ namespace ronde {
 // late for the time before that writer's failure.
 inline constexpr TimeDelta kAudioCollectionDuration = 10s;
 
-// By speaker.
-using AudioPositions = std::map<ParticipantId, FramePosition>;
+struct AudioPosition {
+  // The recording has the speaker's packets up to this one.
+  FramePosition position;
+  // The next ones are queued in the mixer, so a gap would not cover their time either.
+  bool has_backlog = false;
+
+  RONDE_SERIALIZE(position, has_backlog)
+};
+using AudioPositions = std::map<ParticipantId, AudioPosition>;
 
 // From a recording's writer to the origin of `location`, which then discards the packets up to `positions`.
 struct RecordedAudioMessage {

@@ -26,10 +26,13 @@ struct Entry {
 struct Track {
   std::vector<Entry> entries;
   std::optional<Entry> last_reported_entry;
+  // The first entries, which the last report left in the writer's mixer.
+  size_t backlog_count = 0;
 };
 
 // Appends the packets from the first one that a later packet shows to be stalled, to the least delayed one
-// after it. A lasting step of the transit time, as from a paused RTP clock, is no stall.
+// after it. A lasting step of the transit time, as from a paused RTP clock, is no stall. A backlog
+// counts as stalled.
 void AppendStalledPackets(const Track& track, Timestamp now, std::vector<StalledPacket>& packets) {
   const std::vector<Entry>& entries = track.entries;
   std::span<const Entry> burst;
@@ -38,10 +41,14 @@ void AppendStalledPackets(const Track& track, Timestamp now, std::vector<Stalled
     if (lateness <= 0us) fastest_index = index;
     if (lateness > JitterBuffer::kMaxLateness) burst = {&entries[index], fastest_index - index + 1};
   }
+  if (const size_t count = track.backlog_count; count > 0)
+    burst = {entries.data(),
+             burst.empty() ? count : std::max<size_t>(count, &burst.back() + 1 - entries.data())};
   if (burst.empty()) return;
-  const Entry previous = burst.data() == entries.data() ? track.last_reported_entry.value_or(burst.back())
-                                                        : *std::prev(burst.data());
-  const TimeDelta transit_time = std::min(previous.GetTransitTime(), burst.back().GetTransitTime());
+  const Entry fastest = std::ranges::min(burst, {}, &Entry::GetTransitTime);
+  const Entry previous =
+      burst.data() == entries.data() ? track.last_reported_entry.value_or(fastest) : *std::prev(burst.data());
+  const TimeDelta transit_time = std::min(previous.GetTransitTime(), fastest.GetTransitTime());
   for (const Entry& entry : burst)
     packets.push_back({now - entry.arrival_time + entry.GetTransitTime() - transit_time, *entry.packet});
 }
@@ -64,12 +71,14 @@ struct StalledAudioStore::Stream {
       auto entry = track.entries.begin();
       for (; entry != track.entries.end() &&
              (entry->arrival_time < min_time ||
-              (position != positions.end() && entry->packet->position <= position->second));
+              (position != positions.end() && entry->packet->position <= position->second.position));
            ++entry) {
         byte_count -= entry->CountBytes();
         track.last_reported_entry = *entry;
       }
       track.entries.erase(track.entries.begin(), entry);
+      track.backlog_count =
+          position != positions.end() && position->second.has_backlog ? track.entries.size() : 0;
     }
     std::erase_if(tracks, [&](const auto& track) {
       return track.second.entries.empty() && track.second.last_reported_entry->arrival_time < min_time;
