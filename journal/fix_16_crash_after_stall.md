@@ -37,5 +37,6 @@ The two timeline tests of the extension are deleted with it.
 
 - **AUDIO-3.** A delay that lasts, as in a full queue, moves the speech with the picture. When it ends, the excess has no free time in
   the past, and is queued as before. Placing it there at once would make both parts unintelligible, so only a writer's end does that.
+  For a crash, see [its entry](audio_3_backlog_in_crash.md).
 - **AUDIO-4.** A burst that arrives while no writer runs: see [its entry](audio_4_stall_during_failover.md).
-- **AUDIO-5.** The speech that a live player misses, which this fix has introduced.
+- **AUDIO-5.** The speech that a live player misses, which this fix has introduced: see [its entry](audio_5_live_player.md).

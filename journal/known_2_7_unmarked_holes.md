@@ -12,3 +12,6 @@ The first two tests were expected failures. The fixes cost nothing.
 
 **Open:** up to 150 ms without a frame, with `SegmentAssemblerTest.EndsSegmentAtShortStall` as its expected failure. The previous frame
 stays visible and the audio continues. A marker would end the segment, remove that audio and cost a keyframe, on an encoder that is already late.
+
+**Failed attempt.** With `kMaxRecordedFrameInterval` at 50 ms, that test and 100 random seeds pass. But each skipped picture then becomes a gap, which plays as a black frame with
+"This part was not recorded" and forces a keyframe. That is worse than the repeated frame, so it was undone. A marker that does not end the segment needs a new stored field, and was not built.

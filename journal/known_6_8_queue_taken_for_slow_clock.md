@@ -13,3 +13,6 @@ had 100 ms of that forgiven.
 
 **Open.** A growth of under 200 ms per second (`TileStateTest.FlagsATileWhoseDelayGrowsSlowly`). Its arrivals equal those of the clock at 0.84 that
 `TransitWindowTest.FollowsSlowClock` must not flag, so no rule on arrivals satisfies both. It needs a second signal, such as the delay of sender reports; that was not tried.
+
+**Failed attempt.** With `kInitialMaxDrift` at 0.05, `FollowsSlowClock` fails, and the tile still has no flag after 5 s. A steady rise is adopted after 1.5 s, since a tile whose frames
+arrive must move within 2 s.

@@ -26,3 +26,6 @@ cannot be decoded have the same effect. Checks only after a pause were rejected 
 faults, 61 had this violation before and none has now. Chromium and Firefox answer the checks. With their UDP dropped and no microphone, the viewer had the flag after 164 to 292 ms.
 
 **Cost.** About 15 kbps each way for a presenter. A stall of 200 ms flags a static screen for 1.5 s. A sender that never answers keeps the bound of 6.5 s.
+
+No rule reaches 200 ms for that sender. With a static screen and no microphone, it may send nothing for 6 s between its consent checks, so the node receives the same packets from a live
+link as from a dead one. With a microphone, the earlier bound of 800 ms is possible, and has not been restored.
