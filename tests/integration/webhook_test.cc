@@ -27,6 +27,16 @@ std::vector<std::string> DescribeEvents(const std::vector<json::value>& events,
   return descriptions;
 }
 
+// Returns the call's controller and its successors.
+std::vector<int> RankNodeIndexes(int node_count) {
+  std::vector<NodeRecord> nodes(node_count);
+  for (int index = 0; index < node_count; ++index) nodes[index].identity.id = NodeId(index);
+  std::vector<int> node_indexes;
+  for (const NodeRecord* node : RankNodesByHash(nodes, "call"))
+    node_indexes.push_back(static_cast<int>(ToInteger(node->identity.id)));
+  return node_indexes;
+}
+
 using WebhookTest = ApiTest;
 
 // The expected value is from `printf '1700000000.{}' | openssl dgst -sha256 -hmac secret`.
@@ -74,6 +84,75 @@ TEST_F(WebhookTest, ReplacementKeepsItsReasonAndOrderThroughADrain) {
   EXPECT_THAT(DescribeEvents(events_),
               ElementsAre("call.started", "participant.joined alice", "participant.left alice replaced",
                           "participant.joined alice"));
+}
+
+// A node without a part in the call has failed, and cannot be revoked.
+class WaitingWebhookTest : public ApiTest {
+ protected:
+  WaitingWebhookTest() {
+    api_node_index_ = RankNodeIndexes(kNodeCount)[0];
+    world_.RunFor(3s);
+    world_.GetMetadataService().SetAvailable(false);
+    cluster_.KillNode((api_node_index_ + 1) % kNodeCount);
+  }
+
+  void StayInCall(const std::string& identity, TimeDelta duration, bool sends_leave) {
+    ScriptedParticipant& participant = Join(identity, api_node_index_);
+    world_.RunFor(duration);
+    sends_leave ? participant.SendMessage(R"({"type": "leave"})") : participant.CloseConnection();
+  }
+
+  void EndOutage() {
+    ASSERT_THAT(events_, testing::IsEmpty());
+    world_.GetMetadataService().SetAvailable(true);
+    world_.RunFor(15s);
+  }
+};
+
+TEST_F(WaitingWebhookTest, MeetingsKeepTheirOrderAndTimes) {
+  StayInCall("alice", 30s, /*sends_leave=*/true);
+  world_.RunFor(12s);
+  StayInCall("bob", 6s, /*sends_leave=*/false);
+  world_.RunFor(40s);
+  StayInCall("carol", 2s, /*sends_leave=*/true);
+  world_.RunFor(2s);
+  Join("carol", api_node_index_);
+  world_.RunFor(30s);
+  EndOutage();
+  ASSERT_THAT(DescribeEvents(events_),
+              ElementsAre("call.started", "participant.joined alice", "participant.left alice left",
+                          "call.ended empty", "call.started", "participant.joined bob",
+                          "participant.left bob timeout", "call.ended empty", "call.started",
+                          "participant.joined carol", "participant.left carol left", "participant.joined carol"));
+  EXPECT_NEAR(events_[2].at("time_us").as_int64() - events_[1].at("time_us").as_int64(), 30e6, 2e6);
+}
+
+TEST_F(WaitingWebhookTest, PauseOfTheOwnerEndsNoStay) {
+  Join("alice", (api_node_index_ + 2) % kNodeCount);
+  world_.RunFor(2s);
+  cluster_.SetNodePaused(api_node_index_, true);
+  world_.RunFor(30s);
+  cluster_.SetNodePaused(api_node_index_, false);
+  world_.RunFor(10s);
+  EndOutage();
+  EXPECT_THAT(DescribeEvents(events_), ElementsAre("call.started", "participant.joined alice"));
+}
+
+TEST_F(WebhookTest, ReportsARecordingWhoseEventsWaitForMinutes) {
+  api_node_index_ = RankNodeIndexes(kNodeCount)[0];
+  const auto set_monitors_paused = [&](bool is_paused) {
+    for (int index = 0; index < 3; ++index) cluster_.SetControlHostPaused(index, is_paused);
+    world_.GetMetadataService().SetAvailable(true);
+  };
+  set_monitors_paused(true);
+  cluster_.KillNode((api_node_index_ + 1) % kNodeCount);
+  const std::string id(RequestJson("POST", "/v1/recordings", R"({"call_id": "call"})").at("id").as_string());
+  RequestJson("POST", fmt::format("/v1/recordings/{}/stop", id));
+  world_.RunFor(2min);
+  ASSERT_THAT(events_, testing::IsEmpty());
+  set_monitors_paused(false);
+  world_.RunFor(15s);
+  EXPECT_THAT(DescribeEvents(events_), ElementsAre("recording.started", "recording.stopped requested"));
 }
 
 TEST_F(WebhookTest, QueueOutlastsCrashOfAllNodesAndIsDeliveredOnce) {
@@ -126,10 +205,7 @@ class WebhookRecoveryTest : public ApiTest {
 
   WebhookRecoveryTest()
       : ApiTest(/*seed=*/1, /*encoder_slots=*/24, WorkloadCluster().burn_ns_per_pixel, kLargeNodeCount) {
-    std::vector<NodeRecord> nodes(kLargeNodeCount);
-    for (int index = 0; index < kLargeNodeCount; ++index) nodes[index].identity.id = NodeId(index);
-    for (const NodeRecord* node : RankNodesByHash(nodes, "call"))
-      node_indexes_.push_back(static_cast<int>(ToInteger(node->identity.id)));
+    node_indexes_ = RankNodeIndexes(kLargeNodeCount);
   }
 
   void AddStay(const std::string& identity) {

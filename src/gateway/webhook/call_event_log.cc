@@ -46,29 +46,56 @@ bool CallEventState::NeedsEndEvents() const {
 }
 
 CallEventLog::CallEventLog(CallId call_id, CallEventState state, Scheduler& scheduler, Counters& counters,
-                           std::function<size_t()> get_capacity)
+                           std::function<size_t()> get_capacity, std::optional<Timestamp> replay_start_time)
     : call_id_(std::move(call_id)),
       state_(std::move(state)),
       scheduler_(scheduler),
       counters_(counters),
-      get_capacity_(std::move(get_capacity)) {
+      get_capacity_(std::move(get_capacity)), replay_time_(replay_start_time) {
   ++state_.version.first;
   if (!state_.log_id) {
     state_.log_id = scheduler_.GetWallTime();
     state_.is_uncommitted = true;
   }
-  RestartTimeouts();
+  RestartTimeouts(GetNow());
 }
 
-void CallEventLog::RestartTimeouts() {
-  empty_time_ = scheduler_.GetNow();
+void CallEventLog::RestartTimeouts(Timestamp start_time) {
+  min_timeout_start_time_ = start_time;
+  empty_time_ = start_time;
   for (const auto& [participant_id, member] : state_.members) RestartTimeout(participant_id, member);
 }
 
 void CallEventLog::RestartTimeout(ParticipantId participant_id, const CallEventState::Member& member) {
-  const Timestamp now = scheduler_.GetNow();
-  expiries_[participant_id] = member.is_replaced ? Expiry{now + kReplacementDelay, DepartureReason::kReplaced}
-                                                 : Expiry{now + kParticipantTimeout};
+  const Timestamp start_time = std::max(GetNow(), min_timeout_start_time_);
+  Expiry& expiry = expiries_[participant_id];
+  expiry = member.is_replaced ? Expiry{start_time + kReplacementDelay, DepartureReason::kReplaced}
+                              : Expiry{std::max(expiry.time, start_time + kParticipantTimeout)};
+}
+
+void CallEventLog::ExtendTimeout(const Participant& participant, Timestamp last_report_time) {
+  const auto member = state_.members.find(participant.id);
+  if (member == state_.members.end() || member->second.generation != participant.generation ||
+      member->second.is_replaced)
+    return;
+  Timestamp& expiry_time = expiries_.at(participant.id).time;
+  expiry_time = std::max(expiry_time, last_report_time + kParticipantTimeout);
+}
+
+void CallEventLog::AdvanceReplay(Timestamp time) {
+  while (state_.session_id != 0) {
+    Timestamp due_time = expiries_.empty() ? empty_time_ + kEmptyCallTimeout : Timestamp::max();
+    for (const auto& [participant_id, expiry] : expiries_) due_time = std::min(due_time, expiry.time);
+    if (due_time >= time) break;
+    replay_time_ = due_time;
+    ExpireParticipants();
+  }
+  replay_time_ = time;
+}
+
+void CallEventLog::FinishReplay() {
+  AdvanceReplay(scheduler_.GetNow());
+  replay_time_.reset();
 }
 
 void CallEventLog::ApplyReport(std::span<const Participant> participants,
@@ -231,7 +258,7 @@ void CallEventLog::RemoveParticipant(ParticipantId participant_id, DepartureReas
   if (departed.size() > kMaxDepartedCount) departed.erase(departed.begin());
   state_.members.erase(participant_id);
   expiries_.erase(participant_id);
-  empty_time_ = scheduler_.GetNow();
+  empty_time_ = std::max(GetNow(), min_timeout_start_time_);
   if (state_.members.empty() && reason == DepartureReason::kCallEnded) EndSession(GetName(reason));
 }
 
@@ -266,7 +293,7 @@ void CallEventLog::ApplySettings(const CallSettings& settings) {
 }
 
 void CallEventLog::ExpireParticipants() {
-  const Timestamp now = scheduler_.GetNow();
+  const Timestamp now = GetNow();
   for (auto entry = expiries_.begin(); entry != expiries_.end();) {
     const auto [participant_id, expiry] = *entry++;
     if (expiry.time <= now) RemoveParticipant(participant_id, expiry.reason);
@@ -285,6 +312,11 @@ std::optional<RecordingId> CallEventLog::FindFirstActiveRecording() const {
     if (!has_stopped) return id;
   }
   return std::nullopt;
+}
+
+void CallEventLog::ReportRecordingStart(const RecordingId& recording_id) {
+  if (state_.has_stopped_by_recording.try_emplace(recording_id, false).second)
+    AddEvent(recording_id + "-started", "recording.started", {{"recording_id", recording_id}});
 }
 
 void CallEventLog::ReportSaveFault(const RecordingId& recording_id, std::optional<SaveFault> fault) {
@@ -314,9 +346,8 @@ void CallEventLog::ApplyRecordings(std::span<const RecordingSummary> summaries) 
     if (!was_forgotten) stop_reasons[summary.id] = summary.stop_reason;
   }
   for (const auto& [id, reason] : stop_reasons) {
-    const auto [entry, is_new] = recordings.try_emplace(id, false);
-    if (is_new) AddEvent(id + "-started", "recording.started", {{"recording_id", id}});
-    if (reason && !std::exchange(entry->second, true))
+    ReportRecordingStart(id);
+    if (reason && !std::exchange(recordings.at(id), true))
       AddEvent(id + "-stopped", "recording.stopped", {{"recording_id", id}, {"reason", GetName(*reason)}});
   }
   while (recordings.size() > kMaxRecordingCount && recordings.begin()->second)
@@ -343,7 +374,8 @@ void CallEventLog::AddEvent(const std::string& id, std::string_view type, json::
 
 void CallEventLog::AppendEvent(const std::string& id, std::string_view type, json::object fields) {
   const WallTime now = scheduler_.GetWallTime();
-  json::object event = {{"id", id}, {"type", type}, {"time_us", ToMicroseconds(now)}, {"call_id", call_id_}};
+  const WallTime event_time = replay_time_ ? now - (scheduler_.GetNow() - *replay_time_) : now;
+  json::object event = {{"id", id}, {"type", type}, {"time_us", ToMicroseconds(event_time)}, {"call_id", call_id_}};
   event.insert(fields.begin(), fields.end());
   state_.pending_events.push_back({state_.next_sequence++, now, json::serialize(event)});
 }

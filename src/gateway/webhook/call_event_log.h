@@ -109,14 +109,17 @@ struct CallEventState {
 // same ID for the end of anything that was announced.
 class CallEventLog {
  public:
-  // Starts a new term. `get_capacity` returns the most events that may be pending.
+  // Starts a new term. `get_capacity` returns the most events that may be pending. With `replay_start_time`,
+  // the log's clock starts in the past.
   CallEventLog(CallId call_id, CallEventState state, Scheduler& scheduler, Counters& counters,
-               std::function<size_t()> get_capacity);
+               std::function<size_t()> get_capacity, std::optional<Timestamp> replay_start_time = {});
 
   void ApplyReport(std::span<const Participant> participants, std::span<const Departure> departures);
   // `recordings` are all of the call from `FindFirstActiveRecording` on, and may include earlier ones.
   void ApplyRecordings(std::span<const RecordingSummary> recordings);
   std::optional<RecordingId> FindFirstActiveRecording() const;
+  // No listing for `ApplyRecordings` may be in progress, since it could omit the recording.
+  void ReportRecordingStart(const RecordingId& recording_id);
   void ReportSaveFault(const RecordingId& recording_id, std::optional<SaveFault> fault);
   // Returns false if the queue is full.
   bool ReportUpload(const RecordingId& recording_id, const UploadedCopy& copy);
@@ -129,8 +132,14 @@ class CallEventLog {
   void ApplySettings(const CallSettings& settings);
   // Call about once a second.
   void ExpireParticipants();
-  // Call while the edges' silence says nothing, because this node is cut off.
-  void RestartTimeouts();
+  // Call if the edges' silence says nothing until `start_time`, because this node was cut off.
+  void RestartTimeouts(Timestamp start_time);
+  // In a replay: moves the log's clock to `time`, and applies the timeouts on the way.
+  void AdvanceReplay(Timestamp time);
+  // In a replay: reports repeat `participant` until `last_report_time`.
+  void ExtendTimeout(const Participant& participant, Timestamp last_report_time);
+  // Returns the log's clock to the present.
+  void FinishReplay();
   // Removes the events before `end_sequence`.
   void AcknowledgeEvents(uint64_t end_sequence);
   // Counts every pending event as lost. Unless `must_announce`, a finished call gets no `events.lost`.
@@ -157,6 +166,7 @@ class CallEventLog {
     DepartureReason reason = DepartureReason::kTimeout;
   };
 
+  Timestamp GetNow() const { return replay_time_.value_or(scheduler_.GetNow()); }
   bool IsOverdue(const Expiry& expiry) const;
   void RestartTimeout(ParticipantId participant_id, const CallEventState::Member& member);
   // True if a report of `participant` must not start a stay.
@@ -181,6 +191,8 @@ class CallEventLog {
   const std::function<size_t()> get_capacity_;
   std::map<ParticipantId, Expiry> expiries_;
   Timestamp empty_time_;
+  Timestamp min_timeout_start_time_;
+  std::optional<Timestamp> replay_time_;
   Epoch settings_version_{};
 };
 

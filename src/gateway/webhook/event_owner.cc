@@ -32,7 +32,8 @@ constexpr TimeDelta kMaxRetryDelay = 1min;
 }  // namespace
 
 EventOwner::EventOwner(WebhookContext& context, CallId call_id, std::optional<CallEventState> local_copy)
-    : context_(context), call_id_(std::move(call_id)), fetched_state_(std::move(local_copy)) {
+    : context_(context), call_id_(std::move(call_id)), fetched_state_(std::move(local_copy)), backlog_(context.scheduler) {
+  HandleRecordingChange();
   HandleMembershipChange();
 }
 
@@ -67,20 +68,17 @@ void EventOwner::HandleReport(const EdgeReport& report, const CallSettings& sett
     log_->ApplySettings(settings);
     return log_->ApplyReport(report.participants, report.departures);
   }
-  if (settings.version > early_settings_.version) early_settings_ = settings;
-  for (const Participant& participant : report.participants) {
-    Participant& known = early_participants_[participant.id];
-    if (known.generation <= participant.generation) known = participant;
-  }
-  // Those beyond the limit leave by timeout.
-  for (const Departure& departure : report.departures) {
-    if (early_departures_.size() < kMaxEventsPerCall) early_departures_.push_back(departure);
-  }
+  backlog_->AddReport(report, settings);
+}
+
+void EventOwner::HandleRecordingChange() {
+  needs_recording_read_ = true;
+  if (!recording_change_time_) recording_change_time_ = context_.scheduler.GetNow();
 }
 
 void EventOwner::HandleSaveFault(const RecordingId& recording_id, std::optional<SaveFault> fault) {
   if (log_) return log_->ReportSaveFault(recording_id, fault);
-  early_save_fault_ = {recording_id, fault};
+  backlog_->AddSaveFault(recording_id, fault);
 }
 
 void EventOwner::HandleUpload(const RecordingId& recording_id, const UploadedCopy& copy,
@@ -122,7 +120,7 @@ bool EventOwner::Advance() {
   if (!log_) FetchCopies();
   if (!log_) return true;
   // After a pause or a partition, the edges need time to report again.
-  if (next_expiry_time_ < now - kExpiryInterval) log_->RestartTimeouts();
+  if (next_expiry_time_ < now - kExpiryInterval) log_->RestartTimeouts(now);
   if (now >= next_expiry_time_) {
     next_expiry_time_ = now + kExpiryInterval;
     ReadSettings();
@@ -189,6 +187,7 @@ void EventOwner::FetchPage(NodeId node_id, bool is_recovered) {
 }
 
 void EventOwner::FetchCopies() {
+  backlog_->RecordTick();
   for (const auto& [node_id, peer] : peers_) {
     if (!peer.is_fetched && IsDue(peer)) FetchPage(node_id, /*is_recovered=*/false);
   }
@@ -197,16 +196,12 @@ void EventOwner::FetchCopies() {
   const NodeIdentity previous_owner = std::exchange(state.owner, context_.membership.GetSelf().identity);
   log_.emplace(call_id_, std::move(state), context_.scheduler, context_.counters, [this] {
     return context_.pending_event_count < kMaxEventsPerNode ? kMaxEventsPerCall : kMinEventsPerCall;
-  });
+  }, backlog_->GetStartTime());
   if (!context_.membership.IsLive(previous_owner)) log_->ReportRecovery();
   AppendRecoveredCopies();
-  std::vector<Participant> participants;
-  for (auto& [participant_id, participant] : std::exchange(early_participants_, {}))
-    participants.push_back(std::move(participant));
-  std::ranges::sort(participants, {}, &Participant::GetJoinOrder);
-  log_->ApplySettings(std::exchange(early_settings_, {}));
-  log_->ApplyReport(participants, std::exchange(early_departures_, {}));
-  if (early_save_fault_) log_->ReportSaveFault(early_save_fault_->first, early_save_fault_->second);
+  backlog_->ReplayInputs(*log_);
+  backlog_.reset();
+  log_->FinishReplay();
 }
 
 void EventOwner::AppendRecoveredCopies() {
@@ -233,7 +228,7 @@ void EventOwner::AppendRecoveredCopies() {
       if (state.session_id != 0 || is_reading_recordings_) continue;
       log_->AppendRecoveredState(*std::move(copy->state));
       delivered_versions_.push_back(log_version);
-      needs_recording_read_ = true;
+      HandleRecordingChange();
     }
     copy->state.reset();
     copy->removal.is_delivered = !is_continued;
@@ -271,7 +266,8 @@ void EventOwner::ReadRecordings() {
   is_reading_recordings_ = true;
   const auto list_recordings = [this](const Result<std::optional<RecordingId>>& active_id) {
     if (!active_id) return FinishRecordingRead(false);
-    WallTime start_time = context_.scheduler.GetWallTime() - kRecordingLookback;
+    const TimeDelta unread_duration = context_.scheduler.GetNow() - *recording_change_time_;
+    WallTime start_time = context_.scheduler.GetWallTime() - unread_duration - kRecordingLookback;
     for (const std::optional<RecordingId>& id : {*active_id, log_->FindFirstActiveRecording()}) {
       if (id) start_time = std::min(start_time, GetCreationTime(*id) - 1ms);
     }
@@ -289,6 +285,7 @@ void EventOwner::ReadRecordings() {
 
 void EventOwner::FinishRecordingRead(bool is_ok) {
   is_reading_recordings_ = false;
+  if (is_ok && !needs_recording_read_) recording_change_time_.reset();
   if (is_ok) return read_backoff_.Reset();
   needs_recording_read_ = true;
   next_read_time_ = context_.scheduler.GetNow() + read_backoff_.TakeDelay(context_.scheduler);

@@ -3,6 +3,7 @@
 #include "base/io/backoff.h"
 #include "call/controller/settings_store.h"
 #include "gateway/webhook/event_pages.h"
+#include "gateway/webhook/report_backlog.h"
 #include "gateway/webhook/webhook_messages.h"
 #include "gateway/webhook/webhook_sender.h"
 #include "recording/service/recording_service.h"
@@ -34,7 +35,7 @@ class EventOwner {
   EventOwner(WebhookContext& context, CallId call_id, std::optional<CallEventState> local_copy);
 
   void HandleReport(const EdgeReport& report, const CallSettings& settings);
-  void HandleRecordingChange() { needs_recording_read_ = true; }
+  void HandleRecordingChange();
   void HandleSaveFault(const RecordingId& recording_id, std::optional<SaveFault> fault);
   // See CallObserver.
   void HandleUpload(const RecordingId& recording_id, const UploadedCopy& copy,
@@ -47,7 +48,7 @@ class EventOwner {
   size_t CountPendingEvents() const { return log_ ? log_->GetState().pending_events.size() : 0; }
   // Null until the fetch has found a copy or has ended.
   const CallEventState* FindState() const;
-  const std::vector<Departure>& GetUnappliedDepartures() const { return early_departures_; }
+  std::vector<Departure> GetUnappliedDepartures() const { return backlog_ ? backlog_->ListDepartures() : std::vector<Departure>(); }
 
  private:
   struct RecoveredCopy {
@@ -108,17 +109,15 @@ class EventOwner {
   std::optional<CallEventState> fetched_state_;
   // Those that the fetched nodes know, and those that were appended to `log_`.
   std::vector<EventLogVersion> delivered_versions_;
-  // The reports that arrived during the fetch.
-  std::map<ParticipantId, Participant> early_participants_;
-  std::vector<Departure> early_departures_;
-  CallSettings early_settings_;
-  std::optional<std::pair<RecordingId, std::optional<SaveFault>>> early_save_fault_;
+  std::optional<ReportBacklog> backlog_;  // Until there is `log_`.
   std::map<RecordingId, PendingUpload> pending_uploads_;
   std::optional<CallEventLog> log_;
   Timestamp next_expiry_time_;
 
   bool is_reading_settings_ = false;
-  bool needs_recording_read_ = true;
+  bool needs_recording_read_ = false;
+  // Of the first change that no listing has covered.
+  std::optional<Timestamp> recording_change_time_;
   bool is_reading_recordings_ = false;
   Backoff read_backoff_{{.initial_delay = 100ms, .max_delay = 4s}};
   Timestamp next_read_time_;

@@ -202,7 +202,7 @@ void WebhookService::HandleMembershipChange() {
       continue;
     }
     const CallEventState* state = entry->second.FindState();
-    const std::vector<Departure>& departures = entry->second.GetUnappliedDepartures();
+    const std::vector<Departure> departures = entry->second.GetUnappliedDepartures();
     if (state != nullptr || !departures.empty())
       copies_[entry->first] = {state != nullptr ? *state : CallEventState(), {self, {}, departures}};
     entry = owners_.erase(entry);
