@@ -146,7 +146,7 @@ TEST_F(WebhookTest, ReportsARecordingWhoseEventsWaitForMinutes) {
   };
   set_monitors_paused(true);
   cluster_.KillNode((api_node_index_ + 1) % kNodeCount);
-  const std::string id(RequestJson("POST", "/v1/recordings", R"({"call_id": "call"})").at("id").as_string());
+  const std::string id(RequestJson("POST", "/v1/recordings", R"({"call_id": "call"})").at("recording_id").as_string());
   RequestJson("POST", fmt::format("/v1/recordings/{}/stop", id));
   world_.RunFor(2min);
   ASSERT_THAT(events_, testing::IsEmpty());
