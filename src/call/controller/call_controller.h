@@ -42,6 +42,7 @@ class CallController {
   bool HasAwaitedEdges() const;
   bool IsActive() const { return roster_.GetParticipantCount() > 0; }
   CallSummary GetSummary() const;
+  const CallState& GetState() const { return state_; }
   CallDescription DescribeCall(const DescribeCallRequest& request) const;
   void HandleSpeakerClaim(ParticipantId participant_id);
   // Sends the message to every edge of the call.

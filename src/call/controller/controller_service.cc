@@ -132,7 +132,8 @@ void ControllerService::HandleSettingsNotice(
   if (const Status status = CheckOwnership(notice.call_id); !status) return responder(status.GetError());
   if (observer_ != nullptr) observer_->HandleSettings(notice.call_id, notice.settings);
   const auto respond = [this, call_id = notice.call_id, responder](const Result<SettingsOutcome>& outcome) {
-    responder(edge_coverage_.CompleteOutcome(call_id, *outcome));
+    const CallController* controller = FindController(call_id);
+    responder(edge_coverage_.CompleteOutcome(call_id, *outcome, controller != nullptr ? &controller->GetState() : nullptr));
   };
   if (CallController* controller = FindController(notice.call_id))
     return controller->HandleSettingsNotice(notice, respond);

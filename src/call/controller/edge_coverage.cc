@@ -1,6 +1,7 @@
 #include "call/controller/edge_coverage.h"
 
 #include "cluster/membership/rendezvous_hash.h"
+#include "pipeline/encoding/rendition_host.h"
 
 namespace ronde {
 namespace {
@@ -11,6 +12,8 @@ constexpr TimeDelta kTakeoverDuration = kResumeGracePeriod;
 // either contains that edge or makes it wait until the edge has stopped.
 constexpr TimeDelta kRecentDepartureAge = 600ms;
 constexpr TimeDelta kCoverageTimeout = 500ms;
+// If no edge reports to the new controller, its predecessor's composites run for at most this long.
+constexpr TimeDelta kOrphanedCompositeDuration = RenditionHost::kIdleTimeout + 2s;
 
 }  // namespace
 
@@ -37,7 +40,7 @@ void EdgeCoverage::HandleDeparture(NodeId node_id) {
   const Timestamp now = context_.scheduler.GetNow();
   RecordChange(node_id);
   while (!departures_.empty() &&
-         departures_.front().first <= std::min(now - kTakeoverDuration, coverage_time_))
+         departures_.front().first <= std::min(now - kOrphanedCompositeDuration, coverage_time_))
     departures_.pop_front();
   std::erase_if(departures_, [&](const auto& departure) { return departure.second == node_id; });
   departures_.emplace_back(now, node_id);
@@ -80,7 +83,7 @@ void EdgeCoverage::RequestCoverage() {
   }
 }
 
-SettingsOutcome EdgeCoverage::CompleteOutcome(const CallId& call_id, SettingsOutcome outcome) {
+SettingsOutcome EdgeCoverage::CompleteOutcome(const CallId& call_id, SettingsOutcome outcome, const CallState* state) {
   // Without a majority of the monitors, an edge that is cut off neither reports nor is revoked.
   if (MayHaveMovedSince(call_id, coverage_time_)) RequestCoverage();
   const Timestamp min_time = std::min(context_.scheduler.GetNow() - kTakeoverDuration, coverage_time_);
@@ -88,6 +91,14 @@ SettingsOutcome EdgeCoverage::CompleteOutcome(const CallId& call_id, SettingsOut
       !departures_.empty() && context_.scheduler.GetNow() - departures_.back().first < kRecentDepartureAge;
   outcome.may_have_unknown_edges = has_recent_departure || MayHaveMovedSince(call_id, min_time);
   for (const NodeIdentity& node : silent_edges_) outcome.unreachable_nodes.push_back(node.id);
+  if (state == nullptr) {
+    outcome.may_have_unknown_edges |= HasControllerDeparted(call_id, context_.scheduler.GetNow() - kOrphanedCompositeDuration);
+    return outcome;
+  }
+  for (const RenditionStatus& status : state->renditions) {
+    if (status.key.IsComposite() && status.location && context_.membership.IsLive(status.location->origin))
+      outcome.composite_nodes.push_back(status.location->origin.id);
+  }
   return outcome;
 }
 

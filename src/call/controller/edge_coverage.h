@@ -17,8 +17,8 @@ class EdgeCoverage {
   // A controller has dropped a live edge with participants for its silence.
   void AddSilentEdge(const NodeIdentity& node) { silent_edges_.insert(node); }
   void HandleReport(const NodeIdentity& node) { silent_edges_.erase(node); }
-  // Adds what the controller of `call_id` cannot know.
-  SettingsOutcome CompleteOutcome(const CallId& call_id, SettingsOutcome outcome);
+  // Adds what the controller of `call_id` cannot know or confirm. `state` is null if there is no controller.
+  SettingsOutcome CompleteOutcome(const CallId& call_id, SettingsOutcome outcome, const CallState* state);
   // Whether `call_id` may have moved here so recently that the first report of an edge is still on its way.
   bool IsCallMoving(const CallId& call_id) const;
   // Likewise for any call and any node.

@@ -27,6 +27,8 @@ CompositeOverlay CreateOverlay(const CompositeTiles& content, const RenditionDem
   const auto add_name = [&](ParticipantId participant_id) {
     if (const auto name = demand.names.find(participant_id); name != demand.names.end())
       overlay.names.insert(*name);
+    if (const auto owner = demand.owners.find(participant_id); owner != demand.owners.end())
+      overlay.owners.insert(*owner);
   };
   for (const VideoSource& tile : content.tiles) add_name(tile.id.participant_id);
   std::ranges::for_each(content.name_tiles, add_name);

@@ -25,6 +25,7 @@ struct RenditionDemand {
   // For each composite that has a consumer: the only one, or zero for a recording or several.
   std::map<RenditionKey, ParticipantId> sole_viewers;
   bool has_recording_fault = false;
+  std::map<ParticipantId, TileOwner> owners;  // Of everyone in `names`.
 
   void AddConsumer(const RenditionKey& key, ParticipantId viewer) {
     if (ParticipantId& sole_viewer = sole_viewers.try_emplace(key, viewer).first->second;

@@ -1,4 +1,5 @@
 #include "call/edge/edge_service.h"
+#include "pipeline/encoding/rendition_messages.h"
 
 namespace ronde {
 namespace {
@@ -43,6 +44,11 @@ EdgeService::EdgeService(const EdgeContext& context, OverloadControl& overload, 
           [this](const MessageSender& sender, const EdgeCoverageRequest& request, const auto& responder) {
             responder(context_.membership.GetViewVersion() >= request.view_version &&
                       HasReportedAllCalls(sender.id));
+          })),
+      presence_handler_(context.messenger.RegisterRequestHandler<RecordedPresenceRequest>(
+          [this](const MessageSender&, const RecordedPresenceRequest& request, const auto& responder) {
+            responder(GetCalls().contains(request.call_id) &&
+                      GetCall(request.call_id).GetControllerLink().HasRecordedParticipants(request.recording_id));
           })),
       membership_observer_(
           context.membership.AddObserver({.on_lease_changed = [this](bool) { CheckIsolation(); },

@@ -47,6 +47,7 @@ class EdgeService {
   Registration data_handler_;
   Registration description_handler_;
   Registration coverage_handler_;
+  Registration presence_handler_;
   Registration membership_observer_;
 };
 

@@ -59,8 +59,10 @@ struct SettingsOutcome {
   std::vector<NodeId> unreachable_nodes;
   // The controller has taken the call over, and any node may be an edge that has not reported since.
   bool may_have_unknown_edges = false;
+  // The nodes of the call's composites, which must confirm too.
+  std::vector<NodeId> composite_nodes;
 
-  RONDE_SERIALIZE(was_connected, unreachable_nodes, may_have_unknown_edges)
+  RONDE_SERIALIZE(was_connected, unreachable_nodes, may_have_unknown_edges, composite_nodes)
 };
 
 // The response is true if the receiver has `view_version`, and has reported each of its calls that the sender

@@ -55,6 +55,7 @@ Task<SettingsOutcome> SettingsPublisher::PublishSettings(CallSettingsNotice noti
                                           : context_.scheduler.GetNow() - start_time >= kRequestTimeout;
     std::set<NodeId> node_ids;
     if (response) node_ids.insert(response->unreachable_nodes.begin(), response->unreachable_nodes.end());
+    if (response) node_ids.insert(response->composite_nodes.begin(), response->composite_nodes.end());
     if (needs_all_nodes)
       std::ranges::transform(membership.GetLiveNodes(), std::inserter(node_ids, node_ids.end()), GetNodeId);
     std::erase_if(node_ids, [&](NodeId node_id) { return confirmed_nodes.contains(node_id); });

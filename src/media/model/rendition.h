@@ -24,6 +24,15 @@ inline constexpr std::array<std::string_view, 2> kEncoderKindNames = {"software"
 enum class CompositeLayout : uint8_t { kGrid, kSpeaker };
 inline constexpr size_t kMaxCompositeTiles = 9;
 
+// What a removal, a mute or an end is matched against.
+struct TileOwner {
+  std::string identity;
+  WallTime join_time;
+
+  bool operator==(const TileOwner&) const = default;
+  RONDE_SERIALIZE(identity, join_time)
+};
+
 // What a composite shows besides its tiles.
 struct CompositeOverlay {
   // The label of each tile's participant.
@@ -33,9 +42,11 @@ struct CompositeOverlay {
   std::vector<ParticipantId> name_tiles;
   // With `is_recording`: the recording is not being saved.
   bool has_recording_fault = false;
+  // Of each tile. Empty in a request of release 0.2.0.
+  std::map<ParticipantId, TileOwner> owners;
 
   bool operator==(const CompositeOverlay&) const = default;
-  RONDE_SERIALIZE(names, is_recording, name_tiles, has_recording_fault)
+  RONDE_SERIALIZE(names, is_recording, name_tiles, has_recording_fault, owners)
 };
 
 // Identifies a shared encode within a call: the call's composite, or a transcode of one source.

@@ -11,6 +11,8 @@ namespace ronde {
 namespace {
 
 constexpr TimeDelta kIdleCheckInterval = 1s;
+// A controller with authority refreshes a rendition each second.
+constexpr TimeDelta kPresenceRequestDelay = 3s;
 // A controller has one request in flight, and a call has more than one controller only for a moment.
 constexpr size_t kMaxWaitingRequests = 16;
 // Covers the keyframes of rate-limited senders. A source that has none by then is frozen anyway.
@@ -87,7 +89,7 @@ std::vector<HostedRendition> RenditionHost::ListRenditions() const {
   for (const auto& [id, rendition] : renditions_) {
     if (rendition->IsRunning()) {
       const RenditionOutput* output = rendition->output.get();
-      renditions.push_back({id.call_id, id.key, output->GetLocation().epoch, output->GetRecordingId()});
+      renditions.push_back({id.call_id, id.key, output->GetLocation().epoch, output->GetRecordingId(), rendition->request.tiles.size()});
     }
   }
   return renditions;
@@ -181,6 +183,21 @@ void RenditionHost::HideFrozenTile(const HideFrozenTileMessage& message) {
   if (entry == renditions_.end()) return;
   if (auto* compositor = dynamic_cast<Compositor*>(entry->second->producer.get()))
     compositor->HideFrozenTile(message.source, message.capture_time);
+}
+
+void RenditionHost::RemoveTiles(const CallId& call_id, const TileFilter& is_forbidden) {
+  for (const auto& [id, rendition] : renditions_) {
+    if (id.call_id != call_id || !id.key.IsComposite()) continue;
+    StartRenditionRequest& request = rendition->request;
+    const auto is_removed = [&](ParticipantId participant_id, std::optional<SourceKind> kind = {}) {
+      const auto owner = request.overlay.owners.find(participant_id);
+      return owner != request.overlay.owners.end() && is_forbidden(participant_id, owner->second, kind);
+    };
+    size_t removed_count = std::erase_if(request.overlay.name_tiles, is_removed);
+    removed_count += std::erase_if(
+        request.tiles, [&](const VideoSource& tile) { return is_removed(tile.id.participant_id, tile.id.kind); });
+    if (removed_count > 0 && rendition->producer) rendition->producer->SetContent(request);
+  }
 }
 
 // A controller that resumes after a pause must not undo the work of its successor.
@@ -315,6 +332,18 @@ void RenditionHost::StopRendition(const RenditionId& id, std::string_view reason
   ownership_registry_.ReleaseOwnership(id);
 }
 
+void RenditionHost::RequestPresence(const RenditionId& id, const Rendition& rendition) {
+  const auto handle_response = [this, id](const Result<bool>& has_participants) {
+    const auto entry = renditions_.find(id);
+    if (has_participants && *has_participants && entry != renditions_.end())
+      entry->second->last_use_time = environment_.scheduler.GetNow();
+  };
+  for (const StreamLocation& location : rendition.request.audio_locations) {
+    messenger_.Call(location.origin.id, RecordedPresenceRequest{id.call_id, *rendition.output->GetRecordingId()},
+                    kIdleCheckInterval, guard_.Bind(handle_response));
+  }
+}
+
 void RenditionHost::StopIdleRenditions() {
   const Timestamp now = environment_.scheduler.GetNow();
   std::vector<RenditionId> idle_ids;
@@ -324,6 +353,7 @@ void RenditionHost::StopIdleRenditions() {
     if (rendition->output->HasSubscribers()) last_use_time = now;
     if (rendition->output->GetRecordingId()) {
       last_use_time = std::max(last_use_time, rendition->producer->GetLastInputTime());
+      if (now - last_use_time >= kPresenceRequestDelay) RequestPresence(id, *rendition);
     }
     if (now - last_use_time >= kIdleTimeout) idle_ids.push_back(id);
   }

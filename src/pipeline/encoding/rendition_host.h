@@ -19,13 +19,14 @@ struct HostedRendition {
   RenditionKey key;
   Epoch epoch{};
   std::optional<std::string> recording_id;
+  size_t tile_count = 0;
 };
 
 // The encoder role of one node incarnation: serves rendition_messages.h with the slots of the node's
 // record. See docs/develop/encoding.md.
 class RenditionHost {
  public:
-  // A rendition stops after this long with no refresh, no subscriber and no live tile to record.
+  // A rendition stops after this long with no refresh, no subscriber and no participant to record.
   static constexpr TimeDelta kIdleTimeout = 10s;
 
   RenditionHost(RenditionEnvironment environment, Messenger& messenger, MetadataStore& metadata_store);
@@ -35,6 +36,10 @@ class RenditionHost {
   std::vector<HostedRendition> ListRenditions() const;
   // Includes the slots of renditions that are still starting.
   int GetUsedSlotCount() const { return static_cast<int>(renditions_.size()); }
+  // `kind` is absent for a tile that shows only a name.
+  using TileFilter = std::function<bool(ParticipantId, const TileOwner&, std::optional<SourceKind> kind)>;
+  // Removes those tiles from the call's composites, which repeat a tile's last image, until the next request.
+  void RemoveTiles(const CallId& call_id, const TileFilter& is_forbidden);
 
  private:
   struct Rendition;
@@ -61,6 +66,7 @@ class RenditionHost {
   // Frees the slot, and answers the requests that wait for the start with `response`.
   void RemoveRendition(const RenditionId& id, const Result<StartRenditionResponse>& response);
   void StopRendition(const RenditionId& id, std::string_view reason);
+  void RequestPresence(const RenditionId& id, const Rendition& rendition);
   void StopIdleRenditions();
 
   const RenditionEnvironment environment_;

@@ -65,6 +65,18 @@ struct StartRenditionRequest {
                   version, predecessor, view_version, stopped_epoch, failed_location, is_pinned)
 };
 
+// From a recorded composite that has neither requests nor input, to its edges. The response is true if the edge
+// has participants who are told of that recording. Release 0.2.0 has no handler.
+struct RecordedPresenceRequest {
+  static constexpr MessageType kType{"encoding.recorded_presence", Lane::kControl};
+  using Response = bool;
+
+  CallId call_id;
+  std::string recording_id;
+
+  RONDE_SERIALIZE(call_id, recording_id)
+};
+
 // From an edge to a composite's encoder: a viewer who has seen a later frame of `source` in another composite
 // cannot switch to this one. If the tile is still frozen at `capture_time`, it is left out until it resumes.
 struct HideFrozenTileMessage {

@@ -111,7 +111,7 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeyRings
       cluster_survey_({environment.scheduler, messenger, membership, environment.counters},
                       {std::bind_front(&NodeIncarnation::GetNodeStatus, this),
                        std::bind_front(&ControllerService::ListActiveCalls, &controller_service_),
-                       std::bind_front(&NodeIncarnation::ApplyNotice, this),
+                       [this, &cluster_clock](const CallSettingsNotice& notice) { return ApplyNotice(notice, cluster_clock.GetWallTime()); },
                        std::bind_front(&CallHistory::FindRecords, &call_history_),
                        std::bind_front(&ControllerService::AreCallsMoving, &controller_service_)}),
       cluster_routes_({cluster_clock, messenger, membership, environment.counters}, cluster_survey_,
@@ -167,7 +167,13 @@ std::vector<CallId> NodeIncarnation::ListServedCalls() const {
   return call_ids;
 }
 
-bool NodeIncarnation::ApplyNotice(const CallSettingsNotice& notice) {
+bool NodeIncarnation::ApplyNotice(const CallSettingsNotice& notice, WallTime now) {
+  const auto is_forbidden = [&](ParticipantId participant_id, const TileOwner& owner,
+                                                        std::optional<SourceKind> kind) {
+    return notice.settings.FindEviction({.id = participant_id, .identity = owner.identity, .join_time = owner.join_time}, now) ||
+           (kind && notice.settings.GetMutedKinds(owner.identity, now).contains(*kind));
+  };
+  rendition_host_.RemoveTiles(notice.call_id, is_forbidden);
   return edge_.GetCalls().contains(notice.call_id) &&
          edge_.GetCall(notice.call_id).GetControllerLink().ApplyNotice(notice.settings, notice.identity);
 }

@@ -43,7 +43,7 @@ class NodeIncarnation {
  private:
   boost::json::value DescribeNode(bool lists_live_nodes) const;
   std::vector<CallId> ListServedCalls() const;
-  bool ApplyNotice(const CallSettingsNotice& notice);
+  bool ApplyNotice(const CallSettingsNotice& notice, WallTime now);
   NodeStatus GetNodeStatus() const;
 
   const NodeEnvironment& environment_;
