@@ -1,6 +1,7 @@
 // A recorded composite whose call's controller has failed.
 
 #include "base/auth/tokens.h"
+#include "server/node/node_incarnation.h"
 #include "tests/integration/api_test_support.h"
 
 namespace ronde::tools {
