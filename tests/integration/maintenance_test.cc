@@ -89,6 +89,13 @@ TEST_F(MaintenanceTest, RefusesWhenTooFewNodesWouldRemain) {
   SendAction(0, "drain", 409);
 }
 
+TEST_F(MaintenanceTest, DoesNotCountFailedNodesThatAreStillRegistered) {
+  for (const int node_index : {2, 3, 4}) cluster_.KillNode(node_index);
+  SendAction(1, "decommission", 409);
+  SendAction(1, "drain");
+  SendAction(0, "drain", 409);
+}
+
 TEST_F(MaintenanceTest, DrainRefusesJoinsAndEndsAtItsTimeout) {
   ScriptedParticipant& alice = Join("alice", 2);
   SendAction(2, "drain");

@@ -1,5 +1,7 @@
 #include "server/node/maintenance_routes.h"
 
+#include <set>
+
 #include "cluster/membership/membership_keys.h"
 #include "gateway/api/integer_parameter.h"
 #include "recording/model/ledger.h"
@@ -33,7 +35,7 @@ class MaintenanceRoutes {
     if (!number) return responder(MakeErrorResponse(number.GetError()));
     const NodeId node_id{*number};
     if (state == DrainState::kNone) return SendTransaction({}, {node_id, state, responder});
-    ReadNodes({node_id, state, responder});
+    ProbeNodes({node_id, state, responder});
   }
 
  private:
@@ -42,7 +44,22 @@ class MaintenanceRoutes {
     DrainState state = DrainState::kNone;
     HttpResponder responder;
     int attempt_count = 0;
+    std::set<NodeIdentity> responding_nodes;
   };
+
+  // A failed node stays registered until it is revoked, and a failed majority is never revoked.
+  void ProbeNodes(Change initial_change) {
+    const std::vector<NodeRecord>& nodes = context_.membership.GetLiveNodes();
+    const auto change = std::make_shared<Change>(std::move(initial_change));
+    const auto pending_count = std::make_shared<size_t>(nodes.size());
+    for (const NodeRecord& node : nodes) {
+      context_.messenger.Call(node.identity.id, DrainProgressRequest{node.identity}, kProgressTimeout,
+          guard_.Bind([this, change, pending_count, identity = node.identity](const Result<DrainProgress>& progress) {
+            if (progress) change->responding_nodes.insert(identity);
+            if (--*pending_count == 0) ReadNodes(*change);
+          }));
+    }
+  }
 
   // The local view may lack the mark of a request that has just succeeded.
   void ReadNodes(Change change) {
@@ -75,13 +92,13 @@ class MaintenanceRoutes {
     if (node->second >= change.state) return MetadataTransaction();
 
     const size_t remaining_count = std::ranges::count_if(states, [&](const auto& other) {
-      return other.second == DrainState::kNone && other.first != node->first;
+      return other.second == DrainState::kNone && other.first != node->first && change.responding_nodes.contains(other.first);
     });
     const size_t required_count = change.state == DrainState::kDecommissioning ? kReplicaCount : 1;
     if (remaining_count < required_count) {
       return Error{
           ErrorCode::kConflict,
-          fmt::format("without node_id={}, node_count={} would remain, and {} needs {}: add a node first",
+          fmt::format("without node_id={}, node_count={} would remain and respond, and {} needs {}: add a node first",
                       ToInteger(change.node_id), remaining_count,
                       required_count == 1 ? "a drain" : "each segment", required_count)};
     }
