@@ -19,8 +19,11 @@ class CompositeWithoutControllerTest : public ApiTest {
   }
 
   ScriptedParticipant& JoinAsAlice(int node_index) {
-    ScriptedParticipant& alice = participants_.emplace_back(client_host_, cluster_.GetEndpoints(), "call", "alice");
-    alice.join_token = CreateJoinToken({.call_id = "call", .identity = "alice", .encoder_node = NodeId(encoder_index_),
+    ScriptedParticipant& alice =
+        participants_.emplace_back(client_host_, cluster_.GetEndpoints(), "call", "alice");
+    alice.join_token = CreateJoinToken({.call_id = "call",
+                                        .identity = "alice",
+                                        .encoder_node = NodeId(encoder_index_),
                                         .expiry_time = client_host_.GetWallTime() + 1h},
                                        cluster_.GetEndpoints().keys.token_key);
     alice.Connect(node_index);

@@ -119,11 +119,12 @@ TEST_F(WaitingWebhookTest, MeetingsKeepTheirOrderAndTimes) {
   Join("carol", api_node_index_);
   world_.RunFor(30s);
   EndOutage();
-  ASSERT_THAT(DescribeEvents(events_),
-              ElementsAre("call.started", "participant.joined alice", "participant.left alice left",
-                          "call.ended empty", "call.started", "participant.joined bob",
-                          "participant.left bob timeout", "call.ended empty", "call.started",
-                          "participant.joined carol", "participant.left carol left", "participant.joined carol"));
+  ASSERT_THAT(
+      DescribeEvents(events_),
+      ElementsAre("call.started", "participant.joined alice", "participant.left alice left",
+                  "call.ended empty", "call.started", "participant.joined bob",
+                  "participant.left bob timeout", "call.ended empty", "call.started",
+                  "participant.joined carol", "participant.left carol left", "participant.joined carol"));
   EXPECT_NEAR(events_[2].at("time_us").as_int64() - events_[1].at("time_us").as_int64(), 30e6, 2e6);
 }
 
@@ -146,7 +147,8 @@ TEST_F(WebhookTest, ReportsARecordingWhoseEventsWaitForMinutes) {
   };
   set_monitors_paused(true);
   cluster_.KillNode((api_node_index_ + 1) % kNodeCount);
-  const std::string id(RequestJson("POST", "/v1/recordings", R"({"call_id": "call"})").at("recording_id").as_string());
+  const std::string id(
+      RequestJson("POST", "/v1/recordings", R"({"call_id": "call"})").at("recording_id").as_string());
   RequestJson("POST", fmt::format("/v1/recordings/{}/stop", id));
   world_.RunFor(2min);
   ASSERT_THAT(events_, testing::IsEmpty());

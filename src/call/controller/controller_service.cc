@@ -133,7 +133,8 @@ void ControllerService::HandleSettingsNotice(
   if (observer_ != nullptr) observer_->HandleSettings(notice.call_id, notice.settings);
   const auto respond = [this, call_id = notice.call_id, responder](const Result<SettingsOutcome>& outcome) {
     const CallController* controller = FindController(call_id);
-    responder(edge_coverage_.CompleteOutcome(call_id, *outcome, controller != nullptr ? &controller->GetState() : nullptr));
+    responder(edge_coverage_.CompleteOutcome(call_id, *outcome,
+                                             controller != nullptr ? &controller->GetState() : nullptr));
   };
   if (CallController* controller = FindController(notice.call_id))
     return controller->HandleSettingsNotice(notice, respond);

@@ -83,7 +83,8 @@ void EdgeCoverage::RequestCoverage() {
   }
 }
 
-SettingsOutcome EdgeCoverage::CompleteOutcome(const CallId& call_id, SettingsOutcome outcome, const CallState* state) {
+SettingsOutcome EdgeCoverage::CompleteOutcome(const CallId& call_id, SettingsOutcome outcome,
+                                              const CallState* state) {
   // Without a majority of the monitors, an edge that is cut off neither reports nor is revoked.
   if (MayHaveMovedSince(call_id, coverage_time_)) RequestCoverage();
   const Timestamp min_time = std::min(context_.scheduler.GetNow() - kTakeoverDuration, coverage_time_);
@@ -92,7 +93,8 @@ SettingsOutcome EdgeCoverage::CompleteOutcome(const CallId& call_id, SettingsOut
   outcome.may_have_unknown_edges = has_recent_departure || MayHaveMovedSince(call_id, min_time);
   for (const NodeIdentity& node : silent_edges_) outcome.unreachable_nodes.push_back(node.id);
   if (state == nullptr) {
-    outcome.may_have_unknown_edges |= HasControllerDeparted(call_id, context_.scheduler.GetNow() - kOrphanedCompositeDuration);
+    outcome.may_have_unknown_edges |=
+        HasControllerDeparted(call_id, context_.scheduler.GetNow() - kOrphanedCompositeDuration);
     return outcome;
   }
   for (const RenditionStatus& status : state->renditions) {

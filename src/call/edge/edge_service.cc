@@ -1,4 +1,5 @@
 #include "call/edge/edge_service.h"
+
 #include "pipeline/encoding/rendition_messages.h"
 
 namespace ronde {
@@ -47,8 +48,9 @@ EdgeService::EdgeService(const EdgeContext& context, OverloadControl& overload, 
           })),
       presence_handler_(context.messenger.RegisterRequestHandler<RecordedPresenceRequest>(
           [this](const MessageSender&, const RecordedPresenceRequest& request, const auto& responder) {
-            responder(GetCalls().contains(request.call_id) &&
-                      GetCall(request.call_id).GetControllerLink().HasRecordedParticipants(request.recording_id));
+            responder(
+                GetCalls().contains(request.call_id) &&
+                GetCall(request.call_id).GetControllerLink().HasRecordedParticipants(request.recording_id));
           })),
       membership_observer_(
           context.membership.AddObserver({.on_lease_changed = [this](bool) { CheckIsolation(); },

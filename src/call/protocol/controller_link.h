@@ -46,7 +46,9 @@ class ControllerLink {
   bool IsAttached() const { return is_attached_; }
   // True if no change of the settings is confirmed without this edge, unless its node is revoked.
   bool IsTracked() const { return is_tracked_; }
-  bool HasRecordedParticipants(const std::string& recording_id) const { return has_participants_ && state_.recording_id == recording_id; }
+  bool HasRecordedParticipants(const std::string& recording_id) const {
+    return has_participants_ && state_.recording_id == recording_id;
+  }
   void HandleMembershipChange();
   void HandleState(CallState state);
   // Applies settings that arrive from another node than the controller. Returns whether `identity`, or anyone

@@ -51,7 +51,8 @@ CallEventLog::CallEventLog(CallId call_id, CallEventState state, Scheduler& sche
       state_(std::move(state)),
       scheduler_(scheduler),
       counters_(counters),
-      get_capacity_(std::move(get_capacity)), replay_time_(replay_start_time) {
+      get_capacity_(std::move(get_capacity)),
+      replay_time_(replay_start_time) {
   ++state_.version.first;
   if (!state_.log_id) {
     state_.log_id = scheduler_.GetWallTime();
@@ -375,7 +376,8 @@ void CallEventLog::AddEvent(const std::string& id, std::string_view type, json::
 void CallEventLog::AppendEvent(const std::string& id, std::string_view type, json::object fields) {
   const WallTime now = scheduler_.GetWallTime();
   const WallTime event_time = replay_time_ ? now - (scheduler_.GetNow() - *replay_time_) : now;
-  json::object event = {{"id", id}, {"type", type}, {"time_us", ToMicroseconds(event_time)}, {"call_id", call_id_}};
+  json::object event = {
+      {"id", id}, {"type", type}, {"time_us", ToMicroseconds(event_time)}, {"call_id", call_id_}};
   event.insert(fields.begin(), fields.end());
   state_.pending_events.push_back({state_.next_sequence++, now, json::serialize(event)});
 }

@@ -32,7 +32,10 @@ constexpr TimeDelta kMaxRetryDelay = 1min;
 }  // namespace
 
 EventOwner::EventOwner(WebhookContext& context, CallId call_id, std::optional<CallEventState> local_copy)
-    : context_(context), call_id_(std::move(call_id)), fetched_state_(std::move(local_copy)), backlog_(context.scheduler) {
+    : context_(context),
+      call_id_(std::move(call_id)),
+      fetched_state_(std::move(local_copy)),
+      backlog_(context.scheduler) {
   HandleRecordingChange();
   HandleMembershipChange();
 }
@@ -194,9 +197,12 @@ void EventOwner::FetchCopies() {
   if (!std::ranges::all_of(peers_, [](const auto& entry) { return entry.second.is_fetched; })) return;
   CallEventState state = std::exchange(fetched_state_, {}).value_or(CallEventState());
   const NodeIdentity previous_owner = std::exchange(state.owner, context_.membership.GetSelf().identity);
-  log_.emplace(call_id_, std::move(state), context_.scheduler, context_.counters, [this] {
-    return context_.pending_event_count < kMaxEventsPerNode ? kMaxEventsPerCall : kMinEventsPerCall;
-  }, backlog_->GetStartTime());
+  log_.emplace(
+      call_id_, std::move(state), context_.scheduler, context_.counters,
+      [this] {
+        return context_.pending_event_count < kMaxEventsPerNode ? kMaxEventsPerCall : kMinEventsPerCall;
+      },
+      backlog_->GetStartTime());
   if (!context_.membership.IsLive(previous_owner)) log_->ReportRecovery();
   AppendRecoveredCopies();
   backlog_->ReplayInputs(*log_);

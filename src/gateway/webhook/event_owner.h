@@ -48,7 +48,9 @@ class EventOwner {
   size_t CountPendingEvents() const { return log_ ? log_->GetState().pending_events.size() : 0; }
   // Null until the fetch has found a copy or has ended.
   const CallEventState* FindState() const;
-  std::vector<Departure> GetUnappliedDepartures() const { return backlog_ ? backlog_->ListDepartures() : std::vector<Departure>(); }
+  std::vector<Departure> GetUnappliedDepartures() const {
+    return backlog_ ? backlog_->ListDepartures() : std::vector<Departure>();
+  }
 
  private:
   struct RecoveredCopy {

@@ -89,7 +89,8 @@ std::vector<HostedRendition> RenditionHost::ListRenditions() const {
   for (const auto& [id, rendition] : renditions_) {
     if (rendition->IsRunning()) {
       const RenditionOutput* output = rendition->output.get();
-      renditions.push_back({id.call_id, id.key, output->GetLocation().epoch, output->GetRecordingId(), rendition->request.tiles.size()});
+      renditions.push_back({id.call_id, id.key, output->GetLocation().epoch, output->GetRecordingId(),
+                            rendition->request.tiles.size()});
     }
   }
   return renditions;
@@ -194,8 +195,9 @@ void RenditionHost::RemoveTiles(const CallId& call_id, const TileFilter& is_forb
       return owner != request.overlay.owners.end() && is_forbidden(participant_id, owner->second, kind);
     };
     size_t removed_count = std::erase_if(request.overlay.name_tiles, is_removed);
-    removed_count += std::erase_if(
-        request.tiles, [&](const VideoSource& tile) { return is_removed(tile.id.participant_id, tile.id.kind); });
+    removed_count += std::erase_if(request.tiles, [&](const VideoSource& tile) {
+      return is_removed(tile.id.participant_id, tile.id.kind);
+    });
     if (removed_count > 0 && rendition->producer) rendition->producer->SetContent(request);
   }
 }
@@ -339,7 +341,8 @@ void RenditionHost::RequestPresence(const RenditionId& id, const Rendition& rend
       entry->second->last_use_time = environment_.scheduler.GetNow();
   };
   for (const StreamLocation& location : rendition.request.audio_locations) {
-    messenger_.Call(location.origin.id, RecordedPresenceRequest{id.call_id, *rendition.output->GetRecordingId()},
+    messenger_.Call(location.origin.id,
+                    RecordedPresenceRequest{id.call_id, *rendition.output->GetRecordingId()},
                     kIdleCheckInterval, guard_.Bind(handle_response));
   }
 }

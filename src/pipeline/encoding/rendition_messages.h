@@ -65,8 +65,8 @@ struct StartRenditionRequest {
                   version, predecessor, view_version, stopped_epoch, failed_location, is_pinned)
 };
 
-// From a recorded composite that has neither requests nor input, to its edges. The response is true if the edge
-// has participants who are told of that recording. Release 0.2.0 has no handler.
+// From a recorded composite that has neither requests nor input, to its edges. The response is true if the
+// edge has participants who are told of that recording. Release 0.2.0 has no handler.
 struct RecordedPresenceRequest {
   static constexpr MessageType kType{"encoding.recorded_presence", Lane::kControl};
   using Response = bool;

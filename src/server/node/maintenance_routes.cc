@@ -54,10 +54,11 @@ class MaintenanceRoutes {
     const auto pending_count = std::make_shared<size_t>(nodes.size());
     for (const NodeRecord& node : nodes) {
       context_.messenger.Call(node.identity.id, DrainProgressRequest{node.identity}, kProgressTimeout,
-          guard_.Bind([this, change, pending_count, identity = node.identity](const Result<DrainProgress>& progress) {
-            if (progress) change->responding_nodes.insert(identity);
-            if (--*pending_count == 0) ReadNodes(*change);
-          }));
+                              guard_.Bind([this, change, pending_count,
+                                           identity = node.identity](const Result<DrainProgress>& progress) {
+                                if (progress) change->responding_nodes.insert(identity);
+                                if (--*pending_count == 0) ReadNodes(*change);
+                              }));
     }
   }
 
@@ -92,15 +93,17 @@ class MaintenanceRoutes {
     if (node->second >= change.state) return MetadataTransaction();
 
     const size_t remaining_count = std::ranges::count_if(states, [&](const auto& other) {
-      return other.second == DrainState::kNone && other.first != node->first && change.responding_nodes.contains(other.first);
+      return other.second == DrainState::kNone && other.first != node->first &&
+             change.responding_nodes.contains(other.first);
     });
     const size_t required_count = change.state == DrainState::kDecommissioning ? kReplicaCount : 1;
     if (remaining_count < required_count) {
       return Error{
           ErrorCode::kConflict,
-          fmt::format("without node_id={}, node_count={} would remain and respond, and {} needs {}: add a node first",
-                      ToInteger(change.node_id), remaining_count,
-                      required_count == 1 ? "a drain" : "each segment", required_count)};
+          fmt::format(
+              "without node_id={}, node_count={} would remain and respond, and {} needs {}: add a node first",
+              ToInteger(change.node_id), remaining_count, required_count == 1 ? "a drain" : "each segment",
+              required_count)};
     }
     MetadataTransaction transaction = MakeDrainTransaction(node->first, change.state);
     const std::vector<MetadataEntry>& sequence = response.reads.at(0);

@@ -111,7 +111,9 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeyRings
       cluster_survey_({environment.scheduler, messenger, membership, environment.counters},
                       {std::bind_front(&NodeIncarnation::GetNodeStatus, this),
                        std::bind_front(&ControllerService::ListActiveCalls, &controller_service_),
-                       [this, &cluster_clock](const CallSettingsNotice& notice) { return ApplyNotice(notice, cluster_clock.GetWallTime()); },
+                       [this, &cluster_clock](const CallSettingsNotice& notice) {
+                         return ApplyNotice(notice, cluster_clock.GetWallTime());
+                       },
                        std::bind_front(&CallHistory::FindRecords, &call_history_),
                        std::bind_front(&ControllerService::AreCallsMoving, &controller_service_)}),
       cluster_routes_({cluster_clock, messenger, membership, environment.counters}, cluster_survey_,
@@ -169,8 +171,9 @@ std::vector<CallId> NodeIncarnation::ListServedCalls() const {
 
 bool NodeIncarnation::ApplyNotice(const CallSettingsNotice& notice, WallTime now) {
   const auto is_forbidden = [&](ParticipantId participant_id, const TileOwner& owner,
-                                                        std::optional<SourceKind> kind) {
-    return notice.settings.FindEviction({.id = participant_id, .identity = owner.identity, .join_time = owner.join_time}, now) ||
+                                std::optional<SourceKind> kind) {
+    return notice.settings.FindEviction(
+               {.id = participant_id, .identity = owner.identity, .join_time = owner.join_time}, now) ||
            (kind && notice.settings.GetMutedKinds(owner.identity, now).contains(*kind));
   };
   rendition_host_.RemoveTiles(notice.call_id, is_forbidden);
