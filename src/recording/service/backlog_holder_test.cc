@@ -1,5 +1,4 @@
 #include "recording/service/recording_test_support.h"
-#include "testing/known_issue.h"
 
 namespace ronde {
 namespace {
@@ -22,13 +21,13 @@ class BacklogHolderTest : public testing::Test {
     for (const RecordingId& id : ids) cluster.GetService(2).StopRecording(id, [](const auto&) {});
     world.RunFor(1s);
   }
-  void ExpectSavedDuration(TimeDelta min_duration) {
+  void ExpectSavedFrames(uint32_t min_frame_count) {
     world.RunFor(40s);
     for (const RecordingId& id : ids) {
       EXPECT_EQ(cluster.StopRecording(2, id), RecordingState::kStopped);
       const RecordingTimeline timeline = cluster.GetTimeline(2, id);
       cluster.ExpectValidTimeline(2, timeline);
-      EXPECT_GE(CountFrames(timeline), min_duration / kTestFrameInterval) << id;
+      EXPECT_GE(CountFrames(timeline), min_frame_count) << id;
     }
   }
 
@@ -43,7 +42,7 @@ TEST_F(BacklogHolderTest, WriterWithoutWriteSetHasHolder) {
   world.RunFor(15s);
   cluster.RestartNode(1);
   cluster.RestartNode(0);
-  ExpectSavedDuration(18800ms);
+  ExpectSavedFrames(565);
 }
 
 TEST_F(BacklogHolderTest, WriterReplacesRevokedHolderThatStaysInWriteSet) {
@@ -51,7 +50,7 @@ TEST_F(BacklogHolderTest, WriterReplacesRevokedHolderThatStaysInWriteSet) {
   world.RunFor(15s);
   cluster.RestartNode(0);
   cluster.RestartNode(1);
-  ExpectSavedDuration(19400ms);
+  ExpectSavedFrames(583);
 }
 
 TEST_F(BacklogHolderTest, BacklogSurvivesRollingRestartThatBeginsWithWriter) {
@@ -61,7 +60,7 @@ TEST_F(BacklogHolderTest, BacklogSurvivesRollingRestartThatBeginsWithWriter) {
     world.RunFor(8s);
   }
   cluster.GetDisk(2).SetFull(false);
-  ExpectSavedDuration(19900ms);
+  ExpectSavedFrames(598);
 }
 
 TEST_F(BacklogHolderTest, BacklogSurvivesRollingRestartThatEndsWithWriter) {
@@ -71,27 +70,46 @@ TEST_F(BacklogHolderTest, BacklogSurvivesRollingRestartThatEndsWithWriter) {
     world.RunFor(8s);
   }
   cluster.GetDisk(2).SetFull(false);
-  ExpectSavedDuration(19900ms);
+  ExpectSavedFrames(598);
 }
 
-TEST_F(BacklogHolderTest, WriterReplacesCrashedHolderWithoutMetadataStore) {
-  world.GetMetadataService().SetAvailable(false);
+class MetadataOutageHolderTest : public BacklogHolderTest {
+ protected:
+  MetadataOutageHolderTest() { world.GetMetadataService().SetAvailable(false); }
+
+  void CrashWriterAndEndOutage() {
+    cluster.CrashNode(0);
+    world.GetMetadataService().SetAvailable(true);
+    for (const size_t index : {0, 1}) {
+      if (!cluster.IsRunning(index)) cluster.RestartNode(index);
+    }
+  }
+};
+
+TEST_F(MetadataOutageHolderTest, WriterReplacesCrashedHolder) {
   cluster.CrashNode(1);
   world.RunFor(15s);
-  cluster.CrashNode(0);
-  world.GetMetadataService().SetAvailable(true);
-  cluster.RestartNode(0);
-  cluster.RestartNode(1);
-  world.RunFor(40s);
-  std::vector<uint32_t> frame_counts;
-  for (const RecordingId& id : ids) {
-    EXPECT_EQ(cluster.StopRecording(2, id), RecordingState::kStopped);
-    frame_counts.push_back(CountFrames(cluster.GetTimeline(2, id)));
-  }
-  constexpr auto kMinFrameCount = 18s / kTestFrameInterval;
-  // The recordings whose holder is node 2.
-  EXPECT_GE(std::ranges::max(frame_counts), kMinFrameCount);
-  ExpectKnownIssue("FIX-62", std::ranges::min(frame_counts) >= kMinFrameCount);
+  CrashWriterAndEndOutage();
+  ExpectSavedFrames(583);
+}
+
+// The segment from 4 s to 6 s is the first that cannot be saved.
+TEST_F(MetadataOutageHolderTest, WriterReplacesCrashedHolderSoonAfterFirstUnsavedSegment) {
+  cluster.CrashNode(1);
+  world.RunFor(2200ms);
+  CrashWriterAndEndOutage();
+  ExpectSavedFrames(199);
+}
+
+TEST_F(MetadataOutageHolderTest, WriterResendsBacklogAfterPartitionFromAllHolders) {
+  cluster.CrashNode(1);
+  world.RunFor(4s);
+  world.GetNetwork().SetPartitioned(cluster.GetNode(0).host, cluster.GetNode(2).host, true);
+  world.RunFor(14s);
+  world.GetNetwork().SetPartitioned(cluster.GetNode(0).host, cluster.GetNode(2).host, false);
+  world.RunFor(4s);
+  CrashWriterAndEndOutage();
+  ExpectSavedFrames(793);
 }
 
 }  // namespace

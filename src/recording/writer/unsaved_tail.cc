@@ -20,6 +20,9 @@ constexpr size_t kMaxTailBytes = SegmentAssembler::kMaxQueuedBytes * 5 / 4;
 constexpr uint32_t kMaxPageBytes = 2 << 20;
 // A longer tail is a backlog: it contains a complete segment.
 constexpr TimeDelta kMaxTailDuration = 2500ms;
+// A new holder gets the whole tail, so the timeout of a holder's probe is the tail's duration divided by
+// this, up to kStoreTimeout.
+constexpr int kHolderTimeoutDivisor = 5;
 constexpr TimeDelta kTailLifetime = kFlushTimeout + 10s;
 // Of the failed ledgers that one successor recovers.
 constexpr size_t kMaxTailCount = 16;
@@ -168,9 +171,15 @@ Task<std::vector<TailFrames>> FetchTails(RecordingContext& context, StoredRecord
   co_return tails;
 }
 
-bool IsBacklog(const TailFrames& frames) {
-  return !frames.video.empty() &&
-         GetCaptureTime(frames.video.back()) - GetCaptureTime(frames.video.front()) > kMaxTailDuration;
+TimeDelta GetDuration(const TailFrames& frames) {
+  return frames.video.empty() ? 0us
+                              : GetCaptureTime(frames.video.back()) - GetCaptureTime(frames.video.front());
+}
+
+bool IsBacklog(const TailFrames& frames) { return GetDuration(frames) > kMaxTailDuration; }
+
+bool IsBacklogAfterNextSend(const TailFrames& frames) {
+  return GetDuration(frames) + kSendInterval > kMaxTailDuration;
 }
 
 // Returns the ledger's last segment, or one of size zero if it has none, once no further one can appear.
@@ -250,6 +259,7 @@ void TailSender::AddLateAudio(CaptureTime time, const Frame& packet) {
 
 void TailSender::MarkSaved(const SegmentInfo& segment) {
   if (segment.is_from_predecessor) return;
+  copier_.ResetProbes();
   saved_end_time_ = segment.end_time;
   frames_.EraseSavedFrames(segment.end_time);
   sent_frames_.EraseSavedFrames(segment.end_time);
@@ -268,28 +278,58 @@ void TailSender::SendFrames(const LedgerId& ledger_id, std::vector<NodeIdentity>
   StoreTailMessage message{ledger_id, saved_end_time_, std::exchange(frames_, {})};
   // The write set keeps changing during a storage fault, and the backlog should depend on one node only.
   const bool has_backlog = IsBacklog(sent_frames_);
-  if (context_.membership.HasLease() && ((has_backlog && context_.membership.IsLive(copier_.GetHolder())) ||
-                                         copier_.SelectHolder(context_, ledger_id, std::move(write_set)))) {
+  if (context_.membership.HasLease() &&
+      ((has_backlog && copier_.CanHoldTail(context_, copier_.GetHolder())) ||
+       copier_.SelectHolder(context_, ledger_id, std::move(write_set)))) {
     if (has_backlog) message.storage_nodes = copier_.GetStorageNodes();
     context_.messenger.Send(copier_.GetHolder().id, message);
-    if (has_backlog || sent_frames_.video.empty()) copier_.SendPage(context_, ledger_id, sent_frames_);
+    if (IsBacklogAfterNextSend(sent_frames_) || sent_frames_.video.empty())
+      copier_.SendPage(context_, ledger_id, sent_frames_);
   }
   if (CountBytes(sent_frames_) < kMaxTailBytes) MergeFrames(std::move(message.frames), sent_frames_);
+  if (IsBacklogAfterNextSend(sent_frames_))
+    copier_.ProbeNodes(context_, std::min(GetDuration(sent_frames_) / kHolderTimeoutDivisor, kStoreTimeout));
+}
+
+bool TailCopier::CanHoldTail(const RecordingContext& context, const NodeIdentity& node) const {
+  return node.id != context.GetSelfId() && context.membership.IsLive(node) &&
+         !unresponsive_nodes_.contains(node);
+}
+
+// No writer has the sequence 0. A registered node, also of release 0.2.0, answers that without its disk or
+// its bulk lane.
+void TailCopier::ProbeNodes(RecordingContext& context, TimeDelta timeout) {
+  std::set<NodeIdentity> nodes = unresponsive_nodes_;
+  nodes.insert(holder_);
+  for (const NodeIdentity& node : nodes) {
+    if (!context.membership.IsLive(node)) continue;
+    context.messenger.Call(node.id, QueryWriterRequest{node}, timeout,
+                           guard_.Bind([this, node](const Result<uint32_t>& response) {
+                             if (!response && response.GetError().code != ErrorCode::kNotFound) {
+                               unresponsive_nodes_.insert(node);
+                             } else if (unresponsive_nodes_.erase(node) > 0 && node == holder_) {
+                               resend_time_ = CaptureTime();
+                             }
+                           }));
+  }
+}
+
+void TailCopier::ResetProbes() {
+  guard_.CancelCallbacks();
+  unresponsive_nodes_.clear();
 }
 
 bool TailCopier::SelectHolder(const RecordingContext& context, const LedgerId& ledger_id,
                               std::vector<NodeIdentity> preferred_nodes) {
   std::vector<NodeIdentity> nodes = std::move(preferred_nodes);
-  std::erase_if(nodes, [&](const NodeIdentity& node) {
-    return node.id == context.GetSelfId() || !context.membership.IsLive(node);
-  });
+  std::erase_if(nodes, [&](const NodeIdentity& node) { return !CanHoldTail(context, node); });
   if (nodes.empty()) {
     for (const NodeId node_id : storage_nodes_) {
       const NodeRecord* node = context.membership.FindNode(node_id);
-      if (node != nullptr && node_id != context.GetSelfId()) nodes.push_back(node->identity);
+      if (node != nullptr && CanHoldTail(context, node->identity)) nodes.push_back(node->identity);
     }
   }
-  if (nodes.empty()) return false;
+  if (nodes.empty()) return context.membership.IsLive(holder_);
   // The hash spreads one node's recordings over its links.
   const NodeIdentity holder = nodes[ComputeHash(AsBytes(ledger_id.recording_id)) % nodes.size()];
   if (std::exchange(holder_, holder) != holder) resend_time_ = CaptureTime();

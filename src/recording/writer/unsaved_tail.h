@@ -47,8 +47,15 @@ class TailCopier {
   // `holder` has all frames.
   void SetHolder(const NodeIdentity& holder) { holder_ = holder; }
   bool IsCopying() const { return resend_time_.has_value(); }
+  // False for a node that is local, not live, or has failed its last probe.
+  bool CanHoldTail(const RecordingContext& context, const NodeIdentity& node) const;
+  // Probes the holder and the nodes that have failed a probe. Without the metadata store, a failed node stays
+  // live.
+  void ProbeNodes(RecordingContext& context, TimeDelta timeout);
+  void ResetProbes();
 
-  // Selects one of `preferred_nodes`, or else a storage node. Returns false if no other is live.
+  // Selects one of `preferred_nodes`, or else a storage node, or else keeps a live holder. Returns false if
+  // none is left.
   bool SelectHolder(const RecordingContext& context, const LedgerId& ledger_id,
                     std::vector<NodeIdentity> preferred_nodes);
   void SendPage(RecordingContext& context, const LedgerId& ledger_id, const TailFrames& frames);
@@ -58,6 +65,8 @@ class TailCopier {
   NodeIdentity holder_;
   // The holder lacks the frames from this time on.
   std::optional<CaptureTime> resend_time_;
+  std::set<NodeIdentity> unresponsive_nodes_;
+  CallbackGuard guard_;
 };
 
 // The writer's side.
