@@ -19,6 +19,8 @@ struct RecordingContext {
   const Timestamp start_time = scheduler.GetNow();
   // Set by `WriterHost`: see its `AdoptTail`.
   std::function<Task<Status>(const StoredRecording&)> adopt_tail;
+  // Set by `UploadScheduler`, so absent without an object store.
+  std::optional<std::string> upload_key_prefix;
 
   NodeId GetSelfId() const { return membership.GetSelf().identity.id; }
   bool IsNodeLive(NodeId node_id) const { return membership.FindNode(node_id) != nullptr; }

@@ -401,6 +401,13 @@ TEST_F(UnclaimedUploadTest, NextAttemptAbortsIt) {
   ExpectOnlyUploadedCopy();
 }
 
+TEST_F(UnclaimedUploadTest, DeletionAbortsIt) {
+  DeleteRecording();
+  world.RunFor(30s);
+  EXPECT_THAT(bucket.uploads, IsEmpty());
+  EXPECT_FALSE(ReadRecord().upload);
+}
+
 TEST_F(UploadTest, DeletionReachesStoreThatWasDown) {
   StopRecording();
   world.RunFor(5s);

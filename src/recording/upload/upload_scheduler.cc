@@ -51,7 +51,9 @@ UploadScheduler::UploadScheduler(UploadContext context, Announcer announce)
       announce_(std::move(announce)),
       backoff_(kNodeRetryPolicy),
       timer_(recording_context_.scheduler, [this] { StartDueJobs(); }),
-      tasks_(recording_context_.scheduler) {}
+      tasks_(recording_context_.scheduler) {
+  recording_context_.upload_key_prefix = context_.config.key_prefix;
+}
 
 UploadScheduler::Priority UploadScheduler::GetPriority(const RecordingId& recording_id, const Job& job) {
   return {job.total_failure_count, -job.start_time.time_since_epoch(), recording_id};
@@ -371,7 +373,10 @@ Task<Status> UploadScheduler::RemoveObjects(StoredRecording tombstone) {
     if (!deletion) status = deletion;
   }
   if (!status || is_upload_running) co_return status;
-  const RecordingCatalog::Mutation clear_upload = [](RecordingRecord& record) -> Result<Change> {
+  const RecordingCatalog::Mutation clear_upload = [&](RecordingRecord& record) -> Result<Change> {
+    // After a restore, a node's copy of the record may have added attempts meanwhile.
+    if (record.upload && record.upload->attempt_count > tombstone.record.upload->attempt_count)
+      return Change::kNone;
     return std::exchange(record.upload, std::nullopt) ? Change::kWrite : Change::kNone;
   };
   const Result<StoredRecording> stored =
