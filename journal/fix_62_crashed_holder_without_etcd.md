@@ -8,8 +8,11 @@ Found by a model tester. etcd was paused, a replica was killed, and 15 s later t
 The probe is a request that 0.2.0 answers, on the control lane, so a full bulk lane causes no replacement. Its timeout grows with the backlog from 0.4 s to 2 s, because a new holder gets all of it again.
 If no other node answers, the writer keeps its holder, and sends the backlog again when that one returns.
 
+A simulated sweep of both crash times then lost at most 2.03 s without etcd, but 2.5 s with it: after a revocation, a new holder got only a backlog again, and so lacked the open segment's keyframe.
+Every new holder now gets the whole tail.
+
 **Result.** In three runs of the tester's script, all 18 gaps were under 1 s.
 
-**Cost.** Two small requests per second for each recording that is behind.
+**Cost.** Two small requests per second for each recording that is behind, and up to 2.5 s of frames per change of the holder.
 
-**Tests.** `MetadataOutageHolderTest`; all three cases fail without the probe.
+**Tests.** `MetadataOutageHolderTest`; all three cases fail without the probe. `BacklogHolderTest.NewHolderGetsTailThatIsNoBacklog` fails without the second change.

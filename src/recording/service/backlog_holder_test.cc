@@ -53,6 +53,16 @@ TEST_F(BacklogHolderTest, WriterReplacesRevokedHolderThatStaysInWriteSet) {
   ExpectSavedFrames(583);
 }
 
+// The former holder has the keyframe of the open segment, which starts at 6 s.
+TEST_F(BacklogHolderTest, NewHolderGetsTailThatIsNoBacklog) {
+  world.RunFor(1700ms);
+  cluster.KillNode(1);
+  world.RunFor(1200ms);
+  cluster.RestartNode(0);
+  cluster.RestartNode(1);
+  ExpectSavedFrames(220);
+}
+
 TEST_F(BacklogHolderTest, BacklogSurvivesRollingRestartThatBeginsWithWriter) {
   StopDuringStorageFault();
   for (const size_t index : {0, 1, 2, 0}) {

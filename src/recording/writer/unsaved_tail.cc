@@ -178,10 +178,6 @@ TimeDelta GetDuration(const TailFrames& frames) {
 
 bool IsBacklog(const TailFrames& frames) { return GetDuration(frames) > kMaxTailDuration; }
 
-bool IsBacklogAfterNextSend(const TailFrames& frames) {
-  return GetDuration(frames) + kSendInterval > kMaxTailDuration;
-}
-
 // Returns the ledger's last segment, or one of size zero if it has none, once no further one can appear.
 Task<std::optional<SegmentInfo>> FindLastSegment(RecordingContext& context, LedgerId ledger_id) {
   std::ignore = co_await RecoverLedger(context, ledger_id);
@@ -283,11 +279,10 @@ void TailSender::SendFrames(const LedgerId& ledger_id, std::vector<NodeIdentity>
        copier_.SelectHolder(context_, ledger_id, std::move(write_set)))) {
     if (has_backlog) message.storage_nodes = copier_.GetStorageNodes();
     context_.messenger.Send(copier_.GetHolder().id, message);
-    if (IsBacklogAfterNextSend(sent_frames_) || sent_frames_.video.empty())
-      copier_.SendPage(context_, ledger_id, sent_frames_);
+    copier_.SendPage(context_, ledger_id, sent_frames_);
   }
   if (CountBytes(sent_frames_) < kMaxTailBytes) MergeFrames(std::move(message.frames), sent_frames_);
-  if (IsBacklogAfterNextSend(sent_frames_))
+  if (GetDuration(sent_frames_) + kSendInterval > kMaxTailDuration)
     copier_.ProbeNodes(context_, std::min(GetDuration(sent_frames_) / kHolderTimeoutDivisor, kStoreTimeout));
 }
 
