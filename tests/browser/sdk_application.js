@@ -45,6 +45,7 @@ class Application {
   offerCount = 0;
   discardEncodedFrames = discardEncodedFrames;
   measureSlide = measureSlide;
+  readSlideNumber = readSlideNumber;
 
   constructor() {
     const { setLocalDescription } = RTCPeerConnection.prototype;
@@ -103,8 +104,8 @@ class Application {
     );
   }
 
-  shareSlides(width, height) {
-    this.slides = new Slides(width, height);
+  shareSlides(width, height, isStatic) {
+    this.slides = new Slides(width, height, isStatic);
     this.room.localParticipant.publishTrack("screen", this.slides.track);
   }
 

@@ -11,6 +11,7 @@ function installMockNode() {
   window.node = {
     joins: [],
     onJoin: (socket) => socket.admit(),
+    onPing: (socket) => socket.deliver({ type: "pong" }),
     sleep: (delayMs) => new Promise((resolve) => setTimeout(resolve, delayMs)),
     join: () => app.join({ url: "ws://node", tokens: ["token"], cameraHeight: 0, hasMicrophone: false }),
   };
@@ -27,7 +28,7 @@ function installMockNode() {
 
     send(text) {
       const message = JSON.parse(text);
-      if (message.type === "ping") setTimeout(() => this.deliver({ type: "pong" }));
+      if (message.type === "ping") setTimeout(() => node.onPing(this));
       if (message.type !== "join") return;
       node.socket = this;
       node.joins.push(message);
@@ -184,6 +185,24 @@ test("the SDK's session", async (context) => {
       return [countBeforeResume, app.room.remoteParticipants.size];
     });
     assert.deepEqual(outcome, [1, 0]);
+  });
+
+  await runCase("detects a silent node within two timer periods of a hidden tab", async () => {
+    await client.evaluate(async () => {
+      const { setInterval } = window;
+      const callbacks = [];
+      window.setInterval = (callback) => void callbacks.push(callback);
+      await node.join();
+      window.setInterval = setInterval;
+      Object.defineProperty(document, "hidden", { value: true, configurable: true });
+      node.onPing = () => {};
+      for (let count = 0; count < 2; ++count) {
+        await node.sleep(1000);
+        for (const callback of callbacks) callback();
+      }
+      delete document.hidden;
+    });
+    await client.waitForEvent("reconnecting");
   });
 });
 

@@ -26,21 +26,25 @@ function drawSlide(context, number) {
   for (const y of [980, 1020]) drawText(12, 26, y);
 }
 
-/** A screen that shows one slide at a time, and is captured ten times a second. */
+/** A screen that shows one slide at a time. It is captured ten times a second, or if `isStatic` once per slide. */
 export class Slides {
   number = 1;
 
-  constructor(width = WIDTH, height = HEIGHT) {
+  constructor(width = WIDTH, height = HEIGHT, isStatic = false) {
     const canvas = Object.assign(document.createElement("canvas"), { width, height });
     const context = canvas.getContext("2d");
-    drawSlide(context, this.number);
-    setInterval(() => drawSlide(context, this.number), 100);
+    const drawCurrentSlide = () => drawSlide(context, this.number);
+    drawCurrentSlide();
+    if (isStatic) this.onSlideChanged = drawCurrentSlide;
+    else setInterval(drawCurrentSlide, 100);
     [this.track] = canvas.captureStream().getVideoTracks();
   }
 
   /** Returns the new slide's number and the time of the change. */
   showNextSlide() {
-    return { number: ++this.number, unixTime: Date.now() };
+    ++this.number;
+    this.onSlideChanged?.();
+    return { number: this.number, unixTime: Date.now() };
   }
 }
 

@@ -1,4 +1,5 @@
 import { RondeError } from "./error.js";
+import { FrameRepeater } from "./frame_repeater.js";
 import {
   CAMERA_FORMAT,
   type LocalSource,
@@ -101,6 +102,8 @@ export class LocalParticipant implements ParticipantInfo {
     if (track && kind === "camera") source.layers = selectCameraLayers(source.codec, track.getSettings());
     // Without the hint, a browser reduces the resolution of a canvas or a video element like a camera's.
     if (track && kind === "screen") track.contentHint ||= "detail";
+    source.repeater?.stop();
+    source.repeater = track && kind === "screen" ? FrameRepeater.createIfNeeded(track) : undefined;
     if (kind !== "microphone") this[kind].setMediaStreamTrack(track);
     this.onSourceChanged(source);
   }

@@ -1,3 +1,4 @@
+import type { FrameRepeater } from "./frame_repeater.js";
 import type { Layer, SourceKind } from "./protocol.js";
 
 export type VideoCodec = "vp8" | "h264" | "vp9" | "av1";
@@ -9,6 +10,8 @@ export interface LocalSource {
   readonly codec: Codec;
   layers: Layer[];
   track: MediaStreamTrack | null;
+  /** If set, its track is sent instead of `track`. Only a screen has one. */
+  repeater?: FrameRepeater | undefined;
 }
 
 export const RECEIVE_CODECS: Record<"audio" | "video", Codec[]> = {

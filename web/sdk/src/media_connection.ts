@@ -23,6 +23,10 @@ export class MediaConnection {
   private readonly transceivers = new Map<SourceKind, RTCRtpTransceiver>();
   private readonly slots: RTCRtpTransceiver[] = [];
   private readonly timingsByMid = new Map<string, SlotTiming[]>();
+  /** Per slot, the source that was seen playing after the last change of its source. */
+  private readonly playingSourcesByMid = new Map<string, string>();
+  /** The local participant's own object, with the current track. */
+  private readonly screen: LocalSource | undefined;
   private readonly stallDetector = new StallDetector();
   private onConnectionChanged: (() => void) | undefined;
   private offerSdp = "";
@@ -40,14 +44,15 @@ export class MediaConnection {
     private readonly onUnusable: () => void,
   ) {
     this.sources = sources.map((source) => ({ ...source }));
+    this.screen = sources.find(({ kind }) => kind === "screen");
     for (const source of sources) {
-      const { kind, track } = source;
+      const { kind, track, repeater } = source;
       const init: RTCRtpTransceiverInit = {
         direction: "sendonly",
         sendEncodings: convertToEncodings(source),
       };
       const mediaKind = kind === "microphone" ? "audio" : "video";
-      const transceiver = this.peerConnection.addTransceiver(track ?? mediaKind, init);
+      const transceiver = this.peerConnection.addTransceiver(repeater?.track ?? track ?? mediaKind, init);
       preferCodecs(transceiver, listSendCodecs(source));
       this.transceivers.set(kind, transceiver);
     }
@@ -97,7 +102,8 @@ export class MediaConnection {
   }
 
   async replaceTrack(kind: SourceKind, track: MediaStreamTrack | null): Promise<void> {
-    await this.transceivers.get(kind)?.sender.replaceTrack(track);
+    const repeater = kind === "screen" ? this.screen?.repeater : undefined;
+    await this.transceivers.get(kind)?.sender.replaceTrack(repeater?.track ?? track);
     if (kind === "screen") await this.scaleScreenLayer();
   }
 
@@ -131,9 +137,9 @@ export class MediaConnection {
   getSlotTrack(mid: string, source: string): MediaStreamTrack | undefined {
     const slot = this.slots[this.mids.indexOf(mid) - this.sources.length];
     const isUnshared = (this.timingsByMid.get(mid) ?? []).every((timing) => timing.source === source);
-    return slot && (isUnshared || this.getPosition(slot)?.source === source)
-      ? slot.receiver.track
-      : undefined;
+    // The position is unknown again 10 s after the last frame, and 2^31 ticks after the last timing.
+    if (slot && this.getPosition(slot)?.source === source) this.playingSourcesByMid.set(mid, source);
+    return isUnshared || this.playingSourcesByMid.get(mid) === source ? slot?.receiver.track : undefined;
   }
 
   isConnected(): boolean {
@@ -150,6 +156,8 @@ export class MediaConnection {
   }
 
   addSlotTiming(timing: SlotTiming): void {
+    if (this.playingSourcesByMid.get(timing.mid) !== timing.source)
+      this.playingSourcesByMid.delete(timing.mid);
     const timings = [timing, ...(this.timingsByMid.get(timing.mid) ?? [])];
     this.timingsByMid.set(timing.mid, timings.slice(0, MAX_TIMINGS_PER_SLOT));
   }
@@ -169,7 +177,7 @@ export class MediaConnection {
   }
 
   private async scaleScreenLayer(): Promise<void> {
-    const track = this.transceivers.get("screen")?.sender.track;
+    const track = this.screen?.track;
     if (!track) return;
     await this.updateParameters("screen", (parameters) => {
       parameters.encodings[0]!.scaleResolutionDownBy = selectScreenScale(track);

@@ -7,10 +7,21 @@ const MIN_POLLS_AFTER_PING = 4;
 const KEEPALIVE_INTERVAL_MS = 2000;
 const KEEPALIVE_TIMEOUT_MS = 5000;
 
+/** Resolves after `delayMs` without a timer, by posting tasks, between which other events are handled. */
+function yieldForDuration(delayMs: number): Promise<void> {
+  const deadline = performance.now() + delayMs;
+  const { port1, port2 } = new MessageChannel();
+  return new Promise<void>((resolve) => {
+    port1.onmessage = () => (performance.now() < deadline ? port2.postMessage(null) : resolve());
+    port2.postMessage(null);
+  }).finally(() => port1.close());
+}
+
 /** Detects a node that does not answer a ping: quickly if it also sends no media. */
 export class SilenceDetector {
-  private readonly timer = setInterval(() => this.poll(), POLL_INTERVAL_MS);
+  private readonly timer = setInterval(() => void this.handleTimer(), POLL_INTERVAL_MS);
   private progress = "";
+  private timerTime = performance.now();
   private mediaTime = performance.now();
   private messageTime = performance.now();
   private ping: { time: number; pollCount: number; hasProbed?: boolean } | undefined;
@@ -43,18 +54,37 @@ export class SilenceDetector {
     if (isReachable && this.ping === ping && this.getProgress() === progress) this.onSilence();
   }
 
-  private poll(): void {
+  /** Chromium runs the timers of a hidden tab once per second. The polls that confirm a timeout do not wait. */
+  private async handleTimer(): Promise<void> {
+    const now = performance.now();
+    const isThrottled = document.hidden && now - this.timerTime >= SILENCE_BEFORE_PING_MS;
+    this.timerTime = now;
+    this.poll(isThrottled);
+    const { ping } = this;
+    while (isThrottled && ping && ping.pollCount < MIN_POLLS_AFTER_PING && this.hasTimedOut(ping.time)) {
+      await yieldForDuration(POLL_INTERVAL_MS);
+      if (this.ping !== ping) return;
+      this.poll(isThrottled);
+    }
+  }
+
+  private hasTimedOut(pingTime: number): boolean {
+    const now = performance.now();
+    return (
+      now - pingTime >= KEEPALIVE_TIMEOUT_MS ||
+      (now - pingTime >= PING_TIMEOUT_MS && now - this.mediaTime >= SILENCE_BEFORE_PING_MS + PING_TIMEOUT_MS)
+    );
+  }
+
+  /** With `isThrottled`, it pings without a silence, since the next poll would be too late for that. */
+  private poll(isThrottled: boolean): void {
     const now = performance.now();
     const progress = this.getProgress();
     if (progress !== this.progress) this.mediaTime = now;
     this.progress = progress;
     if (this.ping) {
-      const hasTimedOut =
-        now - this.ping.time >= KEEPALIVE_TIMEOUT_MS ||
-        (now - this.ping.time >= PING_TIMEOUT_MS &&
-          now - this.mediaTime >= SILENCE_BEFORE_PING_MS + PING_TIMEOUT_MS);
       if (++this.ping.pollCount < MIN_POLLS_AFTER_PING) return;
-      if (hasTimedOut) return this.onSilence();
+      if (this.hasTimedOut(this.ping.time)) return this.onSilence();
       // An idle client pings all the time, and on a slow link would probe as often.
       const silenceBeforePing = this.ping.time - this.mediaTime;
       const hasMediaStopped =
@@ -63,6 +93,7 @@ export class SilenceDetector {
       this.ping.hasProbed = true;
       void this.compareWithStandby();
     } else if (
+      isThrottled ||
       now - Math.max(this.mediaTime, this.messageTime) >= SILENCE_BEFORE_PING_MS ||
       now - this.messageTime >= KEEPALIVE_INTERVAL_MS
     ) {

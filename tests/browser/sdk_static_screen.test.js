@@ -1,0 +1,144 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { setTimeout } from "node:timers/promises";
+
+import { Cluster } from "./cluster.js";
+import { expectKnownIssue } from "./known_issue.js";
+import { SdkClient } from "./sdk_client.js";
+import { waitUntilPasses } from "./wait.js";
+
+const WITHOUT_DEVICES = { cameraHeight: 0, hasMicrophone: false };
+const SCREEN = "presenter:screen";
+// Longer than the node waits for a keyframe before it replays a screen's last picture.
+const REPLAY_WAIT_MS = 4000;
+
+// Runs in the page.
+function recordScreenLayers() {
+  const { parse } = JSON;
+  JSON.parse = (text) => {
+    const message = parse(text);
+    if (message?.type === "layers" && message.kind === "screen") window.activeScreenLayers = message.active;
+    return message;
+  };
+}
+
+async function startCall(context) {
+  const cluster = await Cluster.start(context, ["--nodes=1"]);
+  const [presenter, viewer] = await Promise.all(
+    ["presenter", "viewer"].map(async (identity) => {
+      const client = await SdkClient.open(cluster, cluster.getNodeUrl(0));
+      await client.evaluate(recordScreenLayers);
+      await client.join([cluster.createToken(identity)], WITHOUT_DEVICES);
+      return client;
+    }),
+  );
+  return { cluster, presenter, viewer };
+}
+
+/** Returns null while the element has no picture. */
+function readShownSlide(viewer) {
+  return viewer.evaluate((key) => {
+    const video = app.videosByIdentity[key];
+    return video?.videoWidth ? app.readSlideNumber(video) : null;
+  }, SCREEN);
+}
+
+function waitForSlide(viewer, expectedNumber) {
+  return waitUntilPasses(async () => assert.equal(await readShownSlide(viewer), expectedNumber));
+}
+
+async function hideScreen(viewer) {
+  await viewer.evaluate((key) => (app.videosByIdentity[key].style.display = "none"), SCREEN);
+  await waitForSlide(viewer, null);
+}
+
+function showScreen(viewer) {
+  return viewer.evaluate((key) => (app.videosByIdentity[key].style.display = ""), SCREEN);
+}
+
+/** A camera with another format than the declared one needs a new connection. */
+async function reconnectWithCamera(client) {
+  await client.evaluate(() => app.publishCamera(180));
+  await client.waitForEvent("reconnected");
+}
+
+test("a canvas that is drawn once per slide", async (context) => {
+  const { cluster, presenter, viewer } = await startCall(context);
+  const showNextSlide = () => presenter.evaluate(() => app.slides.showNextSlide().number);
+  const waitForPausedLayers = () =>
+    waitUntilPasses(async () =>
+      assert.deepEqual(await presenter.evaluate(() => window.activeScreenLayers), [false, false]),
+    );
+
+  await context.test("shows its first slide", async () => {
+    await waitForPausedLayers();
+    await presenter.evaluate(() => app.shareSlides(640, 360, true));
+    await waitForSlide(viewer, 1);
+  });
+
+  await context.test("shows a slide that was drawn while its layers were paused", async () => {
+    await hideScreen(viewer);
+    await waitForPausedLayers();
+    await showNextSlide();
+    await setTimeout(500);
+    await showScreen(viewer);
+    await waitForSlide(viewer, 2);
+  });
+
+  await context.test("returns to an element that was hidden", async () => {
+    await hideScreen(viewer);
+    await showScreen(viewer);
+    await waitForSlide(viewer, 2);
+  });
+
+  await context.test("returns after the viewer's reconnection", async () => {
+    await reconnectWithCamera(viewer);
+    await waitForSlide(viewer, 2);
+  });
+
+  await context.test("reaches a guest after the presenter's reconnection", async () => {
+    await reconnectWithCamera(presenter);
+    await waitForSlide(await SdkClient.join(cluster, 0, "guest", WITHOUT_DEVICES), 2);
+  });
+
+  await context.test("keeps running after its share has ended", async () => {
+    const readyState = await presenter.evaluate(() => {
+      app.room.localParticipant.publishTrack("screen", null);
+      return app.slides.track.readyState;
+    });
+    assert.equal(readyState, "live");
+  });
+});
+
+test("a reused slot keeps its track once the browser has forgotten its last frame", async (context) => {
+  const { presenter, viewer } = await startCall(context);
+  await reconnectWithCamera(presenter);
+  await viewer.waitForPictures("presenter");
+  await presenter.evaluate(() => app.room.localParticipant.publishTrack("camera", null));
+  await viewer.waitForEvent("trackUnpublished presenter presenter");
+  await presenter.evaluate(() => app.shareSlides(640, 360));
+  await waitForSlide(viewer, 1);
+
+  // As 10 s after a static screen's last frame. The camera causes a `slots` message.
+  await viewer.evaluate(() => (RTCRtpReceiver.prototype.getSynchronizationSources = () => []));
+  await presenter.evaluate(() => app.publishCamera(180));
+  await viewer.waitForPictures("presenter");
+  assert.equal(await readShownSlide(viewer), 1);
+});
+
+test("CLIENT-22: a screen that repeats no frame returns to an element that was hidden", async (context) => {
+  const { presenter, viewer } = await startCall(context);
+  // Without this interface the SDK repeats no frame, like a WHIP sender or an earlier SDK.
+  await presenter.evaluate(() => {
+    delete window.MediaStreamTrackGenerator;
+    app.shareSlides(640, 360, true);
+  });
+  await waitUntilPasses(async () => {
+    await presenter.evaluate(() => app.slides.onSlideChanged());
+    assert.ok((await viewer.listPictures(SCREEN)).length >= 10);
+  });
+  await hideScreen(viewer);
+  await showScreen(viewer);
+  await setTimeout(REPLAY_WAIT_MS);
+  expectKnownIssue("CLIENT-22", (await readShownSlide(viewer)) === 1);
+});
