@@ -1,10 +1,24 @@
 # Known issue 5.16: lost speech on phone
 
-**Open.** A phone can lose speech or video packets during a burst of keyframes or a handover.
+**Partly fixed.** The developers' random seed 518004940 showed a phone that missed a speech packet.
 
-The developers recorded it in [second_freezes.md](second_freezes.md). No fix was attempted when this test was added.
+**Cause.** Camera frames were never paced. The old speaker's keyframe, a replay of the new one's and a requested one reached a queue of 12 kB within 0.3 s.
 
-**Cause.** Several keyframes in a row overflow the phone's link.
+**Fix.** Below 600 kbps, `ReceiveSlot` estimates the backlog of keyframes. One that would raise it above 7 kB is paced, so audio overtakes it.
+A single keyframe is not paced, nor is a camera beside a screen.
 
-**Expected failure.** `tests/faults/known_issues/lost_speech_on_phone.toml`, the workload of random seed 518004940, violates `liveness`: a
-phone misses a speech packet. It depends on one simulated history, so a pass after an unrelated change shows no fix.
+| Workload | Speech lost | Longest freeze of a phone |
+|---|---|---|
+| Keyframe requests and a new speaker every 2 s, 96 seeds, before | 12 per million | 618 ms |
+| The same, after | None | 405 ms |
+| A drain with a new speaker every 1.3 s, 32 seeds, before | 710 per million | 2,032 ms |
+| The same, after | 729 per million | 1,379 ms |
+
+**Cost.** In those drains the served share fell from 0.990 to 0.989, measured together with the fix of [5.9](known_5_9_kill_during_drain.md).
+
+**Failed attempts.** Pacing every keyframe lengthened each one's freeze from 374 to 430 ms. Pacing each that follows another started more transcodes.
+
+**Tests.** `three_keyframes_on_phone_link.toml` and `keyframe_burst_on_phone_link.toml` in `tests/faults/regressions/`.
+
+**Still open.** In a handover, two nodes send on one link, and neither knows the other's packets. The expected failure is
+`DrainLosesNoSpeechOfPhones` in `tests/integration/known_issue_figures_test.cc`.

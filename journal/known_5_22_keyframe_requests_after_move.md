@@ -11,3 +11,10 @@ each gave three requests, and two without the drain.
 
 **Considered.** The new node could assume that the old one has just sent two requests, but that delays each first keyframe by 1.25 s, also after a crash, within the 3 s.
 Passing the limiter's state in a handover would fix drains only, and changes the protocol; not tried.
+
+**Failed attempts**, eight simulated seeds each:
+
+| Attempt | Result |
+|---|---|
+| The new node sends no request in its first second | At most two requests. But after a crash the served share fell from 0.83 to 0.78. A drain was unharmed only because a simulated sender starts with a keyframe at the commit; a browser needs the request. |
+| A draining node, and a new node in its first second, allow no burst | Still three requests with frequent changes of speaker, and a phone's longest freeze rose from 775 to 1,142 ms. |

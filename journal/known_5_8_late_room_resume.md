@@ -1,10 +1,12 @@
 # Known issue 5.8: late room resume
 
-**Open.** After overlapping faults, a room's composite can resume slightly later than 3 s.
+**Fixed.** The developers' random seed 550007857 showed a composite that resumed 3,040 ms after a fault.
 
-The developers recorded it in [random_faults.md](random_faults.md). No fix was attempted when this test was added.
+**Cause.** It was no failover. The encoder's node had lost etcd, and handed the composite over. One phone's uplink delivered nothing, so the
+successor waited 2 s for it. After the predecessor had stopped, it waited 100 ms more for the same tile to catch up. With the keyframe's transfer,
+the room saw a pause of 260 ms.
 
-**Cause.** Not traced.
+**Fix.** The first picture waits only for tiles that have input. The pause is 160 ms. A tile whose first frame arrives within those 100 ms is
+now left out of the first pictures.
 
-**Expected failure.** `tests/faults/known_issues/late_room_resume.toml`, the workload of random seed 550007857, violates `resume`: a room
-resumes after 3,040 ms. It depends on one simulated history, so a pass after an unrelated change shows no fix.
+**Tests.** `RenditionHostTest.HandoverDoesNotPauseCompositeForSilentSender` and `tests/faults/regressions/handover_with_silent_tile.toml`.

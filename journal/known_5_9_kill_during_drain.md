@@ -1,10 +1,18 @@
 # Known issue 5.9: kill during drain
 
-**Open.** If a node crashes during a drain, a phone's video can resume slightly later than 3 s.
+**Partly fixed.** The developers' random seed 531017086 showed a phone that resumed after 3,110 ms.
 
-The developers recorded it in [random_faults.md](random_faults.md). No fix was attempted when this test was added.
+**Cause.** The crash only started the checker's clock. During a handover, both connections carry audio. The new node measured how fast its
+first keyframe's queue drained, and lowered the estimate from 284 to 197 kbps. That stopped the forwarded stream, and started a transcode.
 
-**Cause.** Unconfirmed: two streams lower the phone's bandwidth estimate.
+**Fix.** If a slow link's estimate falls during a handover or within 1 s of the commit, `VideoEgress` adds back the rate of one audio stream for
+2.5 s, up to the previous estimate. Probes have measured the link by then. In 32 drains of calls of three phones, the peak numbers of transcodes
+summed to 9 before this fix and that of [5.16](known_5_16_lost_speech_on_phone.md), and to 4 after them. With a new speaker every 1.3 s, they summed to 14 and 16.
 
-**Expected failure.** `tests/faults/known_issues/kill_during_drain.toml`, the workload of random seed 531017086, violates `resume`: a phone
-resumes after 3,110 ms. It depends on one simulated history, so a pass after an unrelated change shows no fix.
+**Cost.** A link that really slows down at that moment is sent too much for 2.5 s. Behind a real limit of 300 kbps on a busy machine, Chromium
+committed 1.6 to 4.1 s after `joined` (3 runs, with the fix of 5.16) instead of 1.6 to 2.0 s (6 runs). Its freeze was 2.2 to 3.2 s instead of 2.4 to 3.4 s.
+
+**Test.** `tests/faults/regressions/handover_lowers_phone_estimate.toml`.
+
+**Still open.** An estimate that falls further, or is not measured again in time, still starts a transcode. The expected failure is
+`DrainStartsNoTranscodeForPhones` in `tests/integration/known_issue_figures_test.cc`.

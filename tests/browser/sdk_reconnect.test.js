@@ -17,6 +17,15 @@ function recordStandbys() {
   };
 }
 
+// Runs in the page.
+function recordSocket() {
+  const { send } = WebSocket.prototype;
+  WebSocket.prototype.send = function (text) {
+    if (text.includes('"type":"join"')) window.socket = this;
+    send.call(this, text);
+  };
+}
+
 for (const browserName of ["chromium", "firefox"]) {
   test(`${browserName} resumes on its second standby while the first is paused`, async (context) => {
     const cluster = await Cluster.start(context, ["--ip=10.0.0.2"]);
@@ -38,6 +47,47 @@ for (const browserName of ["chromium", "firefox"]) {
     assert.equal(await viewer.evaluate(() => app.room.nodeId), standbyIds[1]);
     verifyResumeTime(context, browserName, await viewer.verifyPictures("sender", startIndex));
     await viewer.waitForProtocol("udp");
+  });
+}
+
+// Runs in the page. Ends the session, and replaces the two standbys and the page's node by mocks with `behaviors`:
+// "hang" completes no handshake, "refuse" answers each join with `unavailable`, and "return" refuses connections in
+// the first round. Returns the number of rounds, each with a handshake with the first standby, until another node
+// gets a join, or 3.
+function reconnectToMockNodes(behaviors) {
+  const { CONNECTING, OPEN, CLOSED } = WebSocket;
+  const urls = [...window.standbys, window.socket.url];
+  const refusal = { data: JSON.stringify({ type: "error", code: "unavailable", message: "mock refusal" }) };
+  let roundCount = 0;
+  return new Promise((resolve) => {
+    function MockWebSocket(url) {
+      if (url === urls[0] && ++roundCount === 3) resolve(roundCount);
+      const behavior = behaviors[urls.indexOf(url)];
+      const isDown = behavior === "return" && roundCount === 1;
+      Object.assign(this, { url, readyState: CONNECTING, close() {} });
+      this.send = () => (behavior === "refuse" ? this.onmessage(refusal) : resolve(roundCount));
+      if (behavior === "hang") return;
+      queueMicrotask(() => {
+        this.readyState = isDown ? CLOSED : OPEN;
+        (isDown ? this.onclose : this.onopen)();
+      });
+    }
+    window.WebSocket = Object.assign(MockWebSocket, { CONNECTING, OPEN });
+    window.socket.onclose();
+  });
+}
+
+for (const [title, behaviors, expectedRoundCount] of [
+  ["two standbys that hang do not block a node that returns after a timeout", ["hang", "hang", "return"], 2],
+  ["the second standby gets the join that the first has refused", ["refuse", "accept", "refuse"], 1],
+]) {
+  test(title, async (context) => {
+    const cluster = await Cluster.start(context, ["--nodes=3"]);
+    const client = await SdkClient.open(cluster, cluster.getNodeUrl(0));
+    await client.evaluate(recordStandbys);
+    await client.evaluate(recordSocket);
+    await client.join([cluster.createToken("alice")], { cameraHeight: 0, hasMicrophone: false });
+    assert.equal(await client.evaluate(reconnectToMockNodes, behaviors), expectedRoundCount);
   });
 }
 
@@ -63,13 +113,7 @@ test("retries back off, and each delay is drawn from half its value to the whole
 test("sessions that are lost in quick succession are each retried within 1 s", async (context) => {
   const cluster = await Cluster.start(context, ["--nodes=1"]);
   const client = await SdkClient.open(cluster, cluster.getNodeUrl(0));
-  await client.evaluate(() => {
-    const { send } = WebSocket.prototype;
-    WebSocket.prototype.send = function (text) {
-      if (text.includes('"type":"join"')) window.socket = this;
-      send.call(this, text);
-    };
-  });
+  await client.evaluate(recordSocket);
   await client.join([cluster.createToken("alice")], { cameraHeight: 0, hasMicrophone: false });
   const delays = await client.evaluate(async () => {
     const { timeout } = AbortSignal;

@@ -45,6 +45,42 @@ TEST(ForwardedFallbackTest, RoomSeesSpeakerWithoutSlotAndThenComposite) {
   EXPECT_GE(count_frames(16s, 18s, true), 55);
 }
 
+// The first call needs H.264 until the others end, and its cameras return to VP8 about 10 s later.
+TEST(ForwardedFallbackTest, ReturnFromH264KeepsItsDistanceFromRequestedKeyframes) {
+  constexpr std::string_view kKeyframeRequests = R"(
+duration_s = 22
+cluster = { nodes = 3, encoder_slots = 1 }
+calls = [
+  { name = "hybrid", members = { phone = 3, room = 1 }, senders = { phone = 3 }, start_s = 2, join_spread_s = 1 },
+  { count = 2, members = { room = 1 }, join_spread_s = 0, length_s = 5 },
+]
+events = [{ at_s = 10, action = "request_keyframes", calls = "hybrid", share = 1, per_second = 1 }]
+)";
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    const RunHistory history =
+        *RunSimulation(*CreateRunPlan(*ParseWorkload(kKeyframeRequests, "test.toml", {.seed = seed})));
+    int codec_change_count = 0;
+    for (const ClientHistory& client : history.clients) {
+      RunTime previous_time{};
+      bool follows_codec_change = false;
+      for (const SentFrameRecord& frame : client.sent_frames) {
+        if (!frame.is_keyframe) continue;
+        const bool is_codec_change =
+            frame.capture_time > 10s &&
+            std::ranges::none_of(client.keyframe_requests, [&](const KeyframeRequestRecord& request) {
+              return previous_time < request.time && request.time < frame.capture_time;
+            });
+        codec_change_count += is_codec_change ? 1 : 0;
+        if (std::exchange(follows_codec_change, is_codec_change) || is_codec_change) {
+          EXPECT_GE(frame.capture_time - previous_time, 400ms) << "seed=" << seed;
+        }
+        previous_time = frame.capture_time;
+      }
+    }
+    EXPECT_EQ(codec_change_count, 3) << "seed=" << seed;
+  }
+}
+
 // A zone's renditions outnumber the free slots, and its recordings alone do not. The senders of a paused
 // node resume after its revocation.
 TEST(ForwardedFallbackTest, RecordingsTakeFreeSlotsFirstAfterZoneLoss) {

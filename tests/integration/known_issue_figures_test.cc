@@ -43,6 +43,28 @@ TEST(KnownIssueFigureTest, DrainFreezesAPhonesViewForAtMost300Milliseconds) {
   ExpectKnownIssue("5.20", MeasureFigure(workload, "/freeze_ms_by_kind/phone/max") <= 300);
 }
 
+// Returns true if each of 32 drains, with frequent changes of speaker, has `expected_value` at `pointer`.
+bool KeepsFigureInDrainsOfPhones(std::string_view pointer, double expected_value) {
+  const std::string workload = R"(
+    duration_s = 12
+    warmup_s = 5
+    cluster = { nodes = 3 }
+    calls = [{ count = 8, members = { phone = 2, browser = 2 }, join_spread_s = 1, speaker_change_s = 1.3, view = "speaker" }]
+    events = [{ at_s = 7, action = "drain_node", target = "most_participants" }])";
+  for (int seed = 1; seed <= 32; ++seed) {
+    if (MeasureFigure(fmt::format("seed = {}{}", seed, workload), pointer) != expected_value) return false;
+  }
+  return true;
+}
+
+TEST(KnownIssueFigureTest, DrainStartsNoTranscodeForPhones) {
+  ExpectKnownIssue("5.9", KeepsFigureInDrainsOfPhones("/encoder/slots_peak", 0));
+}
+
+TEST(KnownIssueFigureTest, DrainLosesNoSpeechOfPhones) {
+  ExpectKnownIssue("5.16", KeepsFigureInDrainsOfPhones("/audio_served_share", 1));
+}
+
 TEST(KnownIssueFigureTest, SenderThatMovesGetsAtMostTwoKeyframeRequestsPerSecond) {
   const auto measure_request_rate = [](std::string_view node_event) {
     return MeasureFigure(fmt::format(R"(

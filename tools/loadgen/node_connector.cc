@@ -64,8 +64,7 @@ void NodeConnector::RestartAttempts() {
 void NodeConnector::StartSpareAttempts() {
   if (parallel_count_ == 1 || attempts_.empty() || std::ranges::any_of(attempts_, &Attempt::is_open)) return;
   attempts_.front().is_preferred = false;
-  // After a timeout the network may be congested, so only handshakes that were refused are replaced.
-  const size_t max_count = parallel_count_ * (backoff_.HasTimedOut() ? 1 : 2);
+  const size_t max_count = 2 * parallel_count_;
   for (size_t count = 0; count < kMaxCandidateCount && attempts_.size() < max_count; ++count) {
     const SocketAddress node = TakeCandidate();
     if (std::ranges::count(attempts_, node, &Attempt::node) == 0) StartAttempt(node);

@@ -40,7 +40,6 @@ class ReconnectBackoff {
   // No node has completed a handshake.
   TimeDelta RecordFailedConnection(bool has_timed_out);
 
-  bool HasTimedOut() const { return unanswered_join_count_ > 0; }
   TimeDelta GetJoinTimeout() const { return kJoinTimeouts.GetMaxDelay(unanswered_join_count_); }
 
  private:

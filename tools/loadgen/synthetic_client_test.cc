@@ -138,10 +138,16 @@ TEST_F(NodeConnectorTest, TriesFurtherStandbysBeforeFirstTwoTimeOut) {
   EXPECT_TRUE(is_open);
 }
 
-TEST_F(NodeConnectorTest, DoublesHandshakeTimeoutAsSdkDoes) {
+TEST_F(NodeConnectorTest, TriesFurtherStandbysAfterTimeoutToo) {
   StartConnecting(6);
+  world.RunFor(1400ms);
+  EXPECT_TRUE(is_open);
+}
+
+TEST_F(NodeConnectorTest, DoublesHandshakeTimeoutAsSdkDoes) {
+  StartConnecting(8);
   world.RunFor(2950ms);
-  EXPECT_FALSE(is_open) << "the first two pairs share a timeout of 1 s, and the third has 2 s";
+  EXPECT_FALSE(is_open) << "the first two pairs share a timeout of 1 s, and the next two have 2 s";
   world.RunFor(200ms);
   EXPECT_TRUE(is_open);
 }

@@ -179,6 +179,7 @@ Status ClientConnection::StartSession(const JoinRequest& join) {
     AdvancePositions(join.resume->positions);
     // Until `positions` or `commit` shows that the client has left its previous connection.
     session_->GetEgress().SetMinReplayTime(Timestamp::max());
+    if (session_->IsHandoverPending()) session_->GetEgress().SetHandoverEndTime(Timestamp::max());
   }
   session_->Start();
   session_->GetEgress().SetView(join.view);
@@ -252,6 +253,8 @@ void ClientConnection::ReportPositions(const SourcePositions& positions) {
 
 void ClientConnection::CommitHandover() {
   join_timer_.Stop();
+  if (session_->IsHandoverPending())
+    session_->GetEgress().SetHandoverEndTime(host_.context.scheduler.GetNow());
   session_->CommitHandover();
   session_->GetEgress().SetMinReplayTime(host_.context.scheduler.GetNow());
 }

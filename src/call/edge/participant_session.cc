@@ -160,6 +160,7 @@ void ParticipantSession::GrantAccess() {
 
 void ParticipantSession::HandleEviction(DepartureReason reason) {
   access_ = Access::kEvicted;
+  codec_timer_.Stop();
   audio_listener_ = {};
   egress_->SetBlocked(true);
   egress_->UpdateSlots();
@@ -181,8 +182,22 @@ void ParticipantSession::HandleCallOverview(const Broadcast<CallOverview>& overv
   if (!std::exchange(has_overview_, true) && participant_.generation == 1 &&
       std::ranges::none_of(call_.GetState().publishers, is_other))
     egress_->GetMeter().SetStartHistogram({});
-  observer_.HandleCallOverview(overview);
+  SendCallOverview(overview);
   if (std::exchange(needs_unmute_notice_, false)) observer_.HandleMutedKinds(muted_kinds_);
+}
+
+void ParticipantSession::SendCallOverview(const Broadcast<CallOverview>& overview) {
+  if (std::exchange(needs_h264_camera_, overview.GetValue().needs_h264_cameras) && !needs_h264_camera_) {
+    for (const auto& [track_index, source] : sources_by_track_) {
+      if (source.kind != SourceKind::kCamera) continue;
+      const Timestamp change_time = source.video_ingress->ScheduleCodecChange();
+      if (change_time > context_.scheduler.GetNow()) codec_timer_.StartAt(change_time);
+    }
+  }
+  if (!codec_timer_.IsRunning()) return observer_.HandleCallOverview(overview);
+  CallOverview h264_overview = overview.GetValue();
+  h264_overview.needs_h264_cameras = true;
+  observer_.HandleCallOverview(Broadcast(std::move(h264_overview)));
 }
 
 void ParticipantSession::FetchRosterPage(uint32_t offset,

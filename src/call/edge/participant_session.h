@@ -99,6 +99,7 @@ class ParticipantSession final : private EdgeCall::Member {
   void SampleQuality() override { egress_->SampleQuality(std::exchange(received_bytes_, 0), false); }
 
   void ReportQuality();
+  void SendCallOverview(const Broadcast<CallOverview>& overview);
   bool IsPublished(const Source& source) const {
     return source.is_enabled && !muted_kinds_.contains(source.kind);
   }
@@ -140,6 +141,9 @@ class ParticipantSession final : private EdgeCall::Member {
   int64_t received_bytes_ = 0;                  // Since the last sample.
   uint32_t received_video_frame_count_ = 0;
   bool has_overview_ = false;
+  bool needs_h264_camera_ = false;
+  // Runs while the end of `needs_h264_cameras` is withheld from the client.
+  Timer codec_timer_{context_.scheduler, [this] { SendCallOverview(*call_.GetOverview()); }};
   std::unique_ptr<VideoEgress> egress_;
   Registration audio_listener_;
   CallbackGuard guard_;

@@ -15,6 +15,10 @@ constexpr TimeDelta kMaxReplayDuration = 200ms;
 // The same before any video was sent, on a link so slow that this still fits a queue of eight packets.
 constexpr TimeDelta kMaxFirstReplayDuration = 300ms;
 constexpr int64_t kMinQueueSize = 12'000;
+// Leaves room in such a queue for a probe, or for the frames and the audio behind the keyframes.
+constexpr int64_t kMaxKeyframeBacklogSize = 7'000;
+// What a 180p stream and audio leave of 300 kbps.
+constexpr double kSpareRateShare = 0.33;
 // A composite is replayed only this soon after a viewer lost its previous connection. The viewers of a failed
 // node return within it, and then share one keyframe.
 constexpr TimeDelta kCompositeReplayPeriod = 500ms;
@@ -31,6 +35,7 @@ void ReceiveSlot::ApplyDecision(const std::optional<DeliveryDecision>& decision,
                                 bool is_start_deferred) {
   const std::optional<DeliveryDecision> previous = std::exchange(decision_, decision);
   position_ = nullptr;
+  budget_ = budget;
   reports_frames_ = client_.reports_frames;
   if (previous && previous->option &&
       !(decision && decision->option && decision->option->source == source_)) {
@@ -48,9 +53,7 @@ void ReceiveSlot::ApplyDecision(const std::optional<DeliveryDecision>& decision,
   const DeliveryOption& option = *decision->option;
   if (!switcher_ || source_ != option.source) {
     source_ = option.source;
-    const bool is_screen = source_.kind == SourceKind::kScreen;
-    if (std::exchange(is_paced_, is_screen) != is_screen)
-      connection_.SetLargeFramePacing(track_index_, is_screen);
+    SetPacing(source_.kind == SourceKind::kScreen);
     switcher_.emplace(context_.scheduler, context_.router, std::nullopt,
                       [this](const FramePointer& frame) { SendFrame(frame); });
     switcher_->SetPrefetchedState({reinterpret_cast<const std::byte*>(&decision_ + 1),
@@ -125,6 +128,25 @@ bool ReceiveSlot::AdmitCompositeKeyframe(const Frame& frame) {
   return older_tiles.empty();
 }
 
+// A paced keyframe waits in the node, where audio overtakes it, and not in the link's queue.
+void ReceiveSlot::UpdateKeyframePacing(const Frame& keyframe, Timestamp now) {
+  const DataRate estimate = connection_.GetBandwidthEstimate();
+  bool needs_pacing = false;
+  // The pacer's rate is the estimate, which a held budget exceeds. A screen's frames would take half of it.
+  if (estimate < kMaxSlowLinkRate && budget_ < estimate && !reports_frames_) {
+    const DataRate spare_rate = estimate * kSpareRateShare;
+    const int64_t backlog_size = spare_rate.GetBytesIn(std::max(client_.keyframe_drain_time, now) - now);
+    const int64_t total_size = backlog_size + std::ssize(keyframe.payload);
+    needs_pacing = backlog_size > 0 && total_size > kMaxKeyframeBacklogSize;
+    client_.keyframe_drain_time = now + spare_rate.GetTransmissionTime(std::min(total_size, kMinQueueSize));
+  }
+  SetPacing(needs_pacing);
+}
+
+void ReceiveSlot::SetPacing(bool is_paced) {
+  if (std::exchange(is_paced_, is_paced) != is_paced) connection_.SetLargeFramePacing(track_index_, is_paced);
+}
+
 void ReceiveSlot::MeasureFrame(const Frame& frame, Timestamp now) {
   if (meter_.IsAfterPause(now)) client_.meter.EndPause(meter_, *decision_->option, /*has_frame=*/true);
   meter_.AddFrame(frame, now);
@@ -134,6 +156,7 @@ void ReceiveSlot::MeasureFrame(const Frame& frame, Timestamp now) {
 
 void ReceiveSlot::SendFrame(const FramePointer& frame) {
   const Timestamp now = context_.scheduler.GetNow();
+  if (frame->is_keyframe && source_.kind != SourceKind::kScreen) UpdateKeyframePacing(*frame, now);
   MeasureFrame(*frame, now);
   if (source_ == kCompositeSource) client_.on_composite_frame(frame);
   if (reports_frames_) client_.on_frame(*frame, source_.kind);

@@ -12,6 +12,9 @@
 
 namespace ronde {
 
+// A higher estimate may only reflect what the view has needed, and not the link's capacity.
+inline constexpr DataRate kMaxSlowLinkRate = DataRate::FromKbps(600);
+
 // One video receive slot of a client: sends it the frames that the current decision selects.
 class ReceiveSlot {
  public:
@@ -30,6 +33,8 @@ class ReceiveSlot {
     ShownTiles shown_tiles;
     // When the link will have carried the replayed frames.
     Timestamp replay_end_time;
+    // When the spare capacity of a slow link will have carried the keyframes.
+    Timestamp keyframe_drain_time;
     // A client's positions miss the frames whose `slot_timing` was lost with its previous connection. So no
     // stream starts with a keyframe that was published before that connection ended, however late it reaches
     // this node.
@@ -71,6 +76,8 @@ class ReceiveSlot {
  private:
   void ApplyTarget();
   bool AdmitCompositeKeyframe(const Frame& frame);
+  void UpdateKeyframePacing(const Frame& keyframe, Timestamp now);
+  void SetPacing(bool is_paced);
   void MeasureFrame(const Frame& frame, Timestamp now);
   void SendFrame(const FramePointer& frame);
 
@@ -92,6 +99,7 @@ class ReceiveSlot {
   Timestamp last_keyframe_request_time_;
   TimeDelta keyframe_request_spacing_{};
   Timestamp drain_end_time_;
+  DataRate budget_;
   bool is_paced_ = false;
   Timer start_timer_;
 };

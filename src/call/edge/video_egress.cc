@@ -26,8 +26,6 @@ constexpr TimeDelta kMaxPositionLead = std::chrono::years(100);
 // Each change of a substitute camera costs a keyframe, and a room system may reset its decoder for it.
 constexpr TimeDelta kMinSubstituteHold = 2s;
 constexpr size_t kMaxRememberedPositions = 256;
-// A higher estimate may only reflect what the view has needed, and not the link's capacity.
-constexpr DataRate kMaxSlowLinkRate = DataRate::FromKbps(600);
 // A phone's new connection plays by then. If the handover fails, this and a keyframe must fit the resume
 // deadline.
 constexpr TimeDelta kHandoverSuspension = 1500ms;
@@ -42,6 +40,10 @@ constexpr double kProbingMargin = 1.01;
 constexpr TimeDelta kOverloadDetectionTime = 1500ms;
 // A client whose link really slows down meanwhile is sent too much until then.
 constexpr TimeDelta kEstimateHoldTime = 12s;
+// A queue that has formed before a handover's commit can lower the estimate for this long after it.
+constexpr TimeDelta kBacklogFeedbackTime = 1s;
+// Covers the two probes that measure a link again after a decrease.
+constexpr TimeDelta kHandoverHoldTime = 2500ms;
 
 bool HasCodec(const TrackParameters& track, Codec codec) {
   return std::ranges::find(track.formats, codec, &PayloadFormat::codec) != track.formats.end();
@@ -205,6 +207,13 @@ void VideoEgress::HandleEstimateChange() {
   if (estimate < last_estimate_ && now >= hold_end_time_ && decrease_time_ < now - kOverloadDetectionTime) {
     held_estimate_ = last_estimate_;
     decrease_time_ = now;
+  }
+  // The estimator does not count the audio of the previous connection, which ends with the handover.
+  if (estimate < last_estimate_ && last_estimate_ < kMaxSlowLinkRate && now >= hold_end_time_ &&
+      now - kBacklogFeedbackTime < handover_end_time_) {
+    held_estimate_ = std::min(last_estimate_, estimate + kNonVideoRate);
+    hold_end_time_ = now + kHandoverHoldTime;
+    update_timer_.StartNoLaterThan(hold_end_time_);
   }
   last_estimate_ = estimate;
   if (allocated_rate_ < desired_rate_ || GetAvailableRate() < allocated_rate_ || has_screen_) UpdateSlots();

@@ -38,6 +38,8 @@ class VideoEgress {
     client_.shown_tiles.SetPreviousComposite(rung, context_.scheduler.GetNow());
   }
   void SetMinReplayTime(Timestamp time) { client_.min_replay_time = time; }
+  // Until `time`, the client's link carries its previous connection too.
+  void SetHandoverEndTime(Timestamp time) { handover_end_time_ = time; }
   // For a client that has resumed: its previous connection ended now, unless an earlier call said so.
   void HandlePreviousConnectionEnd(std::optional<Timestamp> time = {});
   void HandleConnected();
@@ -98,6 +100,7 @@ class VideoEgress {
   DataRate held_estimate_;
   Timestamp decrease_time_ = Timestamp::min();
   Timestamp hold_end_time_ = Timestamp::min();
+  Timestamp handover_end_time_ = Timestamp::min();
   std::vector<SourceId> late_tiles_;
   std::function<void(CaptureTime)> composite_time_observer_;
   Timestamp suspension_end_time_ = Timestamp::min();

@@ -33,6 +33,8 @@ constexpr TimeDelta kLayerCheckInterval = 250ms;
 constexpr TimeDelta kInitialKeyframeWait = 150ms;
 // A screen's first keyframe follows those of the camera, and a second one would stall it for as long again.
 constexpr TimeDelta kInitialScreenKeyframeWait = 500ms;
+// From a request until a link of 300 kbps has carried the keyframe and the frames that queued behind it.
+constexpr TimeDelta kSlowKeyframeDuration = 800ms;
 // A sender that answers requests only with recovery points for this long is transcoded for all viewers.
 constexpr TimeDelta kInstantRefreshTimeout = 1500ms;
 // The sender of a static screen may send nothing else for seconds. Each check costs about 250 bytes.
@@ -128,6 +130,14 @@ void VideoIngress::HandleUnpublishedFrame(int layer_index, const Frame& frame) {
 void VideoIngress::ScheduleFirstKeyframeRequest(TimeDelta delay) {
   first_request_time_ = context_.scheduler.GetNow() + delay;
   keyframe_timer_.StartAt(*first_request_time_);
+}
+
+Timestamp VideoIngress::ScheduleCodecChange() {
+  const Timestamp now = context_.scheduler.GetNow();
+  if (source_.codec == declared_codec_ || source_.codec != Codec::kH264) return now;
+  const Timestamp change_time = std::max(now, last_request_time_ + kSlowKeyframeDuration);
+  ScheduleFirstKeyframeRequest(change_time + kSlowKeyframeDuration - now);
+  return change_time;
 }
 
 void VideoIngress::HandleFrame(int layer_index, const std::shared_ptr<Frame>& frame, Timestamp arrival_time,
@@ -329,6 +339,7 @@ void VideoIngress::SendDueKeyframeRequests() {
     }
     if (is_due && connection_.RequestKeyframe(track_index_, index)) {
       if (!has_spatial_layers_) requested_keyframe_layers_ |= 1 << index;
+      last_request_time_ = now;
       context_.counters.Increment("edge_keyframe_requests_sent");
     }
     if (const std::optional<Timestamp> deadline = limiter.GetNextDeadline())

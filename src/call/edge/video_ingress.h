@@ -28,6 +28,9 @@ class VideoIngress {
   void HandleUnpublishedFrame(int layer_index, const Frame& frame);
   // Call after `HandleConnected` for a sender that does not start with a keyframe.
   void ScheduleFirstKeyframeRequest(TimeDelta delay);
+  // Returns when the sender may be told to return from H.264 to its own codec. That costs a keyframe, so it
+  // keeps its distance from the last request, and the next request waits for it.
+  Timestamp ScheduleCodecChange();
   // For a room system after `HandleConnected`: some ignore a request that arrives while they encode a frame.
   void DetectIgnoredKeyframeRequests() { is_detecting_ignored_requests_ = true; }
   void HandleFrame(int layer_index, const std::shared_ptr<Frame>& frame, Timestamp arrival_time,
@@ -92,6 +95,7 @@ class VideoIngress {
   MediaConnection& connection_;
   const int track_index_;
   const bool has_spatial_layers_;
+  const Codec declared_codec_ = source_.codec;
   ParticipantObserver& observer_;
   std::function<void()> on_source_changed_;
   std::vector<Layer> layers_;
@@ -103,6 +107,7 @@ class VideoIngress {
   bool is_detecting_ignored_requests_ = false;
   std::optional<Timestamp> first_frame_time_;
   std::optional<Timestamp> first_request_time_;
+  Timestamp last_request_time_ = Timestamp::min();
   std::optional<Timestamp> first_liveness_check_time_;
   Timer keyframe_timer_;
   Timer layer_timer_;

@@ -159,7 +159,9 @@ void Compositor::ComposeDuePicture() {
   // any.
   if (!output_.CheckLease()) return;
   const Timestamp now = environment_.scheduler.GetNow();
-  if (now < catch_up_deadline_ && std::ranges::any_of(visible_tiles_, &Tile::IsBehindPredecessor)) return;
+  // The handover has already waited in vain for a tile without input.
+  const auto is_catching_up = [](const Tile* tile) { return tile->has_input && tile->IsBehindPredecessor(); };
+  if (now < catch_up_deadline_ && std::ranges::any_of(visible_tiles_, is_catching_up)) return;
   CaptureTime capture_time = GetCaptureTime(now);
   if (const auto time = std::exchange(continuation_time_, std::nullopt);
       time > capture_time + GetFrameInterval(format_) - kMaxHandoverInterval)

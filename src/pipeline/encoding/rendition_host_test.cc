@@ -188,6 +188,23 @@ TEST(RenditionHostTest, HandoverRedirectsSubscribersAndSpacesKeyframesForSlowLin
   EXPECT_GE(first_new->arrival_time - viewer.frames.front().arrival_time, 290ms);
 }
 
+TEST(RenditionHostTest, HandoverDoesNotPauseCompositeForSilentSender) {
+  EncodingCluster cluster(3);
+  cluster.AddBrowser(0);
+  cluster.AddBrowser(0);
+  StartRenditionRequest request = cluster.CreateCompositeRequest();
+  request.predecessor = cluster.StartRendition(1, request);
+  const TestViewer& viewer = cluster.AddViewer(0, *request.predecessor);
+  cluster.world.RunFor(1s);
+  cluster.senders[1].is_sending = false;
+  SendRequest(cluster, 2, request);
+  cluster.world.RunFor(3s);
+  const auto first_new = std::ranges::find_if(
+      viewer.frames, [&](const auto& viewed) { return viewed.frame->epoch > request.predecessor->epoch; });
+  ASSERT_NE(first_new, viewer.frames.end());
+  EXPECT_LT(first_new->arrival_time - first_new[-1].arrival_time, 80ms);
+}
+
 TEST(RenditionHostTest, KeepsRunningAndRefusesNewRenditionsDuringMetadataOutage) {
   EncodingCluster cluster(2);
   const TestViewer& viewer = cluster.AddViewer(0, cluster.StartRendition(1, kStartRequest));

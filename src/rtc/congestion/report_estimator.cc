@@ -18,6 +18,8 @@ constexpr double kToleratedLossShare = 0.008;
 constexpr int64_t kMinLostCount = 3;
 // Random loss spares a window in which this many losses are expected once in 3,000 times.
 constexpr double kMinExpectedLostCount = 8;
+// Of the capacity. Each rung uses more than this of a capacity that selects it.
+constexpr double kMinTestedRateShare = 0.25;
 // More loss than this is never taken as random, nor as caused by a probe.
 constexpr double kHeavyLossShare = 0.12;
 // A queue that is always full admits mostly small packets, so it drops a larger share of the bytes than of
@@ -112,7 +114,8 @@ bool ReportEstimator::HandleRoundTrip(const std::optional<RoundTripSample>& samp
   if (!probe_time_) {
     if (!sample) return false;
     is_queue_standing_ = sample->round_trip_time - min_round_trip_time_ >= kStandingQueueDelay;
-    if (prober_ && !next_probe_time_ && !decrease_ && sample->send_time >= drained_time_)
+    if (prober_ && !next_probe_time_ && !IsTestingRandomLoss(interval, now) &&
+        sample->send_time >= drained_time_ && sample->send_time > min_base_send_time_)
       next_probe_time_ = std::max(now, drained_time_ + increase_backoff_);
     return false;
   }
@@ -125,8 +128,19 @@ bool ReportEstimator::HandleRoundTrip(const std::optional<RoundTripSample>& samp
                                : std::nullopt);
   next_probe_time_ = *std::exchange(probe_time_, std::nullopt) + prober_->GetProbeInterval();
   trial_time_ = std::max(now, *next_probe_time_) + kMinIncreaseBackoff;
+  if (prober_->NeedsBaseRoundTrip()) {
+    next_probe_time_.reset();
+    min_base_send_time_ = sample->send_time;
+  }
   if (capacity) RaiseCapacity(*capacity, now);
   return is_caused_by_probe;
+}
+
+// A stream far below the capacity, such as a substitute camera, has too few packets for that test.
+bool ReportEstimator::IsTestingRandomLoss(const std::optional<Window>& interval, Timestamp now) const {
+  return decrease_ && (!interval || interval->lost_count + window_.lost_count > 0 ||
+                       DataRate::FromBytes(interval->sent_byte_count, now - interval->start_time) >
+                           *capacity_ * kMinTestedRateShare);
 }
 
 bool ReportEstimator::HasExcessLoss(const Window& window) const {
@@ -171,12 +185,12 @@ void ReportEstimator::LowerCapacity(const Window& window, Timestamp now) {
   if (const std::optional<Timestamp> increase_time = std::exchange(increase_time_, std::nullopt)) {
     // After a wrong increase, the path still delivers what it did before, and its queue is full. A policer
     // has no queue either, so only the first loss without one is taken for an outage.
-    const bool is_outage =
-        send_rate * (1 - loss_share) < capacity_before_increase_ * kMaxOutageRatio ||
-        (loss_share >= kHeavyLossShare && !is_queue_standing_ && !std::exchange(has_assumed_outage_, true));
-    increase_backoff_ = window.start_time - *increase_time < kTrialDuration && !is_outage
-                            ? std::clamp(2 * increase_backoff_, kMinIncreaseBackoff, kMaxIncreaseBackoff)
-                            : 0s;
+    const bool was_increase_wrong =
+        window.start_time - *increase_time < kTrialDuration &&
+        send_rate * (1 - loss_share) >= capacity_before_increase_ * kMaxOutageRatio &&
+        (is_queue_standing_ || std::exchange(has_assumed_outage_, true));
+    increase_backoff_ =
+        was_increase_wrong ? std::clamp(2 * increase_backoff_, kMinIncreaseBackoff, kMaxIncreaseBackoff) : 0s;
   }
   settled_packet_count_ = report_.sent_packet_count + kSettlingPacketCount;
   prober_.emplace(*capacity_);

@@ -53,6 +53,7 @@ class ReportEstimator {
   bool HandleRoundTrip(const std::optional<RoundTripSample>& sample, const std::optional<Window>& interval,
                        Timestamp now);
   bool HasExcessLoss(const Window& window) const;
+  bool IsTestingRandomLoss(const std::optional<Window>& interval, Timestamp now) const;
   // Returns true if it has undone the latest decrease.
   bool DetectRandomLoss(Timestamp now);
   void LowerCapacity(const Window& window, Timestamp now);
@@ -75,6 +76,8 @@ class ReportEstimator {
   Timestamp drained_time_;
   std::optional<Timestamp> next_probe_time_;
   std::optional<Timestamp> probe_time_;  // Of the probe that awaits its result.
+  // No probe is scheduled until a report has a round trip that started after this time.
+  Timestamp min_base_send_time_ = Timestamp::min();
   Timestamp trial_time_;
   std::optional<Timestamp> increase_time_;
   DataRate capacity_before_increase_;

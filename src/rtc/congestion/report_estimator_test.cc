@@ -49,6 +49,18 @@ TEST_F(ReportEstimatorTest, RecoversIfQueueDrainedDuringFirstProbes) {
   ExpectRecoveryWithin(8);
 }
 
+TEST_F(ReportEstimatorTest, ProbesAfterSlightLossWhileOnlyASubstituteIsSent) {
+  SendReport(15, 0);
+  ExpectRecoveryWithin(20);
+  // The random loss outlasts the first increase, which must not block the second.
+  for (int round = 0; round < 2; ++round) {
+    SendReport(700, 30);
+    ASSERT_LT(estimator_.GetCapacity().value(), DataRate::FromKbps(2000));
+    for (int index = 0; index < 4; ++index) SendReport(18, 0);
+    EXPECT_GT(estimator_.GetCapacity().value_or(DataRate::FromKbps(4000)), DataRate::FromKbps(2000));
+  }
+}
+
 TEST_F(ReportEstimatorTest, RecoversAfterProbesWhileNoVideoWasSent) {
   SendReport(15, 0);
   for (int index = 0; index < 15; ++index) SendReport(0, 0);

@@ -23,8 +23,6 @@ constexpr double kMinIncreaseRatio = 1.25;
 constexpr double kCapacityShare = 0.1;
 constexpr TimeDelta kMinSteadyInterval = 1500ms;
 constexpr TimeDelta kFirstLossInterval = 4s;
-// Leaves a report without a probe, whose round trip is the base of the later delays.
-constexpr TimeDelta kFirstRestartInterval = 2500ms;
 constexpr int kMaxLossDoublingCount = 5;
 
 DataRate ComputeRate(int64_t size, TimeDelta delay) {
@@ -40,6 +38,7 @@ ReportProber::ReportProber(DataRate capacity)
 
 std::optional<DataRate> ReportProber::HandleResult(std::optional<TimeDelta> delay) {
   interval_ = std::max(kMinSteadyInterval, (capacity_ * kCapacityShare).GetTransmissionTime(size_));
+  needs_base_round_trip_ = false;
   if (!delay || *delay > kMaxDelay) {
     overflowing_size_ = size_;
     size_ = std::max(min_size_, previous_sample_ ? (previous_sample_->size + size_) / 2 : size_ * 3 / 4);
@@ -60,7 +59,8 @@ std::optional<DataRate> ReportProber::HandleResult(std::optional<TimeDelta> dela
   } else if (!capacity) {
     // This size alone can never show the capacity, so the next pair starts below it.
     size_ = std::max(min_size_, size_ / 4);
-    if (!std::exchange(has_restarted_, true)) interval_ = kFirstRestartInterval;
+    needs_base_round_trip_ = !std::exchange(has_restarted_, true);
+    if (needs_base_round_trip_) interval_ = {};
   }
   return std::nullopt;
 }

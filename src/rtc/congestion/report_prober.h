@@ -20,6 +20,8 @@ class ReportProber {
   int64_t GetProbeSize() const { return size_; }
   // Until the next probe is useful, from the previous one.
   TimeDelta GetProbeInterval() const { return interval_; }
+  // True if the next probe is useful only after a round trip without one, which is the base of its delay.
+  bool NeedsBaseRoundTrip() const { return needs_base_round_trip_; }
 
   // `delay` is absent if the probe caused loss. Returns the capacity if it has risen.
   std::optional<DataRate> HandleResult(std::optional<TimeDelta> delay);
@@ -41,6 +43,7 @@ class ReportProber {
   std::optional<int64_t> overflowing_size_;
   int loss_count_ = 0;
   bool has_restarted_ = false;
+  bool needs_base_round_trip_ = false;
 };
 
 }  // namespace ronde

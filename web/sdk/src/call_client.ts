@@ -191,7 +191,7 @@ export class CallClient {
 
   private async connect(
     urls: string[],
-    createCredentials: () => Credentials,
+    createCredentials: (url: string) => Credentials,
     timeoutMs: number,
     spares?: SpareStandbys,
   ) {
@@ -205,7 +205,7 @@ export class CallClient {
       const [signalling, sdp] = await Promise.all([connecting, media.createOffer()]);
       const sources = media.describeSources();
       if (this.hasLeft) throw createCancellationError();
-      const credentials = createCredentials();
+      const credentials = createCredentials(signalling.url);
       this.pendingJoin = signalling.sendRequest(
         {
           type: "join",
@@ -405,7 +405,9 @@ export class CallClient {
     if (this.handover) await this.handover;
     if (this.session !== failedSession) return;
     let joinToken: string | undefined;
-    const createCredentials = (): Credentials => {
+    let joinUrl: string | undefined;
+    const createCredentials = (url: string): Credentials => {
+      joinUrl = url;
       if (this.hasSilenceEnded()) throw new RondeError("unavailable", "the previous node has answered");
       if (joinToken !== undefined) return { token: joinToken };
       const positions = this.session?.media.getPositions() ?? [];
@@ -422,11 +424,10 @@ export class CallClient {
       if (failedSession && this.hasSilenceEnded()) return this.stayOnNode(failedSession);
       const startTime = performance.now();
       const attemptUrls = attemptIndex === 0 && preferredUrl ? [preferredUrl] : urls.slice(0, 2);
-      urls.push(...urls.splice(0, attemptUrls.length).reverse());
-      // After a timeout the network may be congested, so only handshakes that were refused are replaced.
+      joinUrl = undefined;
       const spares = {
-        spareUrls: [...urls],
-        maxPendingCount: attemptUrls.length * (this.backoff.hasTimedOut() || attemptUrls.length < 2 ? 1 : 2),
+        spareUrls: [...urls.slice(attemptUrls.length), ...urls.slice(0, attemptUrls.length)],
+        maxPendingCount: attemptUrls.length < 2 ? 1 : 2 * attemptUrls.length,
       };
       try {
         if (!this.isResumable) joinToken = await this.fetchToken();
@@ -438,6 +439,9 @@ export class CallClient {
         if (code === "unauthenticated" && this.isResumable) this.isResumable = false;
         else if (code !== "unavailable" || performance.now() > deadline) throw error;
         if (error instanceof UnansweredJoin) this.abandonedJoinTime = performance.now();
+        // The nodes after `joinUrl` have received no join, so they come next.
+        const joinIndex = urls.findIndex((url) => new URL(url).href === joinUrl);
+        urls.push(...urls.splice(0, joinIndex >= 0 ? joinIndex + 1 : attemptUrls.length).reverse());
         delayMs =
           error instanceof UnansweredJoin
             ? this.backoff.recordUnansweredJoin()

@@ -60,10 +60,6 @@ export class ReconnectBackoff {
     return Math.max(drawDelay(REFUSAL_BACKOFF, this.refusalCount++), retryAfterMs);
   }
 
-  hasTimedOut(): boolean {
-    return this.timeoutCount > 0;
-  }
-
   getJoinTimeout(): number {
     return getMaxDelay(JOIN_TIMEOUTS, this.timeoutCount);
   }
