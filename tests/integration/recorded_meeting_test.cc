@@ -64,6 +64,11 @@ class RecordedMeetingTest : public ApiTest {
         [](const auto&) {});
     world_.RunFor(150ms);
   }
+  ptrdiff_t CountEvents(std::string_view identity) const {
+    return std::ranges::count_if(events_, [&](const json::value& event) {
+      return event.as_object().contains("identity") && event.at("identity").as_string() == identity;
+    });
+  }
   size_t CountActiveRecordings() { return GetMetadata().ReadRange({"active-recordings/", true}).size(); }
   bool IsToldOfRecording(const ScriptedParticipant& participant) {
     return participant.FindLastMessage("call").at("recording").as_bool();
@@ -359,6 +364,140 @@ TEST_F(RecordedMeetingTest, LastRequestOfParticipantDecides) {
     EXPECT_EQ(CountActiveRecordings(), is_enabled ? 1 : 0);
     EXPECT_EQ(IsToldOfRecording(host), is_enabled);
   }
+}
+
+TEST_F(RecordedMeetingTest, DeadlineOfOutdatedPendingStopDoesNotApplyToLaterLoss) {
+  ScriptedParticipant& alice = Join("alice", edge_index_);
+  const std::string path = StartRecording();
+  world_.RunFor(3s);
+  Leave(alice, 1s);
+  GetMetadata().SetAvailable(false);
+  ScriptedParticipant& reloaded = Join("alice", edge_index_);
+  world_.RunFor(3s);
+  reloaded.CloseConnection();
+  world_.RunFor(8s);
+  GetMetadata().SetAvailable(true);
+  world_.RunFor(15s);
+  EXPECT_EQ(GetField(path, "state"), "recording");
+  world_.RunFor(110s);
+  EXPECT_EQ(GetField(path, "stop_reason"), "participants_lost");
+}
+
+TEST_F(RecordedMeetingTest, LossInEarlierMeetingDoesNotDelayStop) {
+  for (const bool is_ended : {true, false}) {
+    ScriptedParticipant& guest = Join("guest", edge_index_);
+    if (is_ended) Join("alice", edge_index_);
+    StartRecording();
+    world_.RunFor(3s);
+    guest.CloseConnection();
+    world_.RunFor(7s);
+    if (is_ended) {
+      RequestJson("POST", "/v1/calls/call/end");
+      RequestJson("POST", "/v1/calls", R"({"call_id": "call"})");
+    }
+    world_.RunFor(3s);
+    const std::string path = StartRecording();
+    ScriptedParticipant& bob = Join("bob", edge_index_);
+    world_.RunFor(3s);
+    Leave(bob, 12s);
+    EXPECT_EQ(GetField(path, "stop_reason"), "participants_left") << "is_ended=" << is_ended;
+  }
+}
+
+TEST_F(RecordedMeetingTest, RestartOfControllerInGracePeriodDoesNotExtendMeeting) {
+  ScriptedParticipant& alice = Join("alice", controller_index_);
+  StartRecording();
+  world_.RunFor(5s);
+  alice.CloseConnection();
+  world_.RunFor(3500ms);
+  cluster_.DrainNode(controller_index_);
+  world_.RunFor(3s);
+  ASSERT_TRUE(cluster_.RestartNode(controller_index_, EventDisk::kKept));
+  world_.RunFor(7s);
+  const ScriptedParticipant& stranger = Join("stranger", edge_index_);
+  world_.RunFor(3s);
+  EXPECT_FALSE(IsToldOfRecording(stranger));
+}
+
+// Alice's edge survives, and cannot report until etcd returns.
+class UnreportedLossTest : public RecordedMeetingTest {
+ protected:
+  void FailController(TimeDelta duration) {
+    world_.RunFor(3s);
+    GetMetadata().SetAvailable(false);
+    cluster_.KillNode(controller_index_);
+    world_.RunFor(duration);
+  }
+  void RestoreMetadataAfter(TimeDelta delay) {
+    world_.RunFor(delay);
+    GetMetadata().SetAvailable(true);
+    world_.RunFor(30s);
+  }
+
+  ScriptedParticipant& alice_ = Join("alice", edge_index_);
+};
+
+TEST_F(UnreportedLossTest, StartBeforeLossDoesNotRecordNextMeeting) {
+  FailController(3s);
+  InsertRecording();
+  world_.RunFor(6s);
+  alice_.CloseConnection();
+  RestoreMetadataAfter(8s);
+  const ScriptedParticipant& stranger = Join("stranger", edge_index_);
+  world_.RunFor(3s);
+  EXPECT_FALSE(IsToldOfRecording(stranger));
+}
+
+TEST_F(UnreportedLossTest, StartAfterLossRecordsNextMeeting) {
+  FailController(3s);
+  alice_.CloseConnection();
+  world_.RunFor(10s);
+  InsertRecording();
+  RestoreMetadataAfter(3s);
+  const ScriptedParticipant& bob = Join("bob", edge_index_);
+  world_.RunFor(3s);
+  EXPECT_TRUE(IsToldOfRecording(bob));
+}
+
+TEST_F(UnreportedLossTest, JoinBeforeLossContinuesMeeting) {
+  StartRecording();
+  FailController(12s);
+  const ScriptedParticipant& bob = Join("bob", edge_index_);
+  world_.RunFor(3s);
+  alice_.CloseConnection();
+  RestoreMetadataAfter(8s);
+  EXPECT_TRUE(IsToldOfRecording(bob));
+}
+
+TEST_F(UnreportedLossTest, JoinAfterGracePeriodBeginsNextMeeting) {
+  FailController(3s);
+  InsertRecording();
+  world_.RunFor(6s);
+  alice_.CloseConnection();
+  world_.RunFor(12s);
+  ScriptedParticipant& stranger =
+      participants_.emplace_back(client_host_, cluster_.GetEndpoints(), "call", "stranger");
+  stranger.Connect(edge_index_);
+  RestoreMetadataAfter(500ms);
+  ASSERT_TRUE(stranger.IsInCall());
+  EXPECT_FALSE(IsToldOfRecording(stranger));
+}
+
+TEST_F(UnreportedLossTest, StayHasWebhooks) {
+  FailController(3s);
+  Join("carol", edge_index_).CloseConnection();
+  RestoreMetadataAfter(8s);
+  EXPECT_EQ(CountEvents("carol"), 2);
+}
+
+TEST_F(RecordedMeetingTest, WebhookTimeoutStartsAtLoss) {
+  ScriptedParticipant& alice = Join("alice", edge_index_);
+  world_.RunFor(2s);
+  alice.CloseConnection();
+  world_.RunFor(19900ms);
+  EXPECT_EQ(CountEvents("alice"), 1);
+  world_.RunFor(2s);
+  EXPECT_EQ(CountEvents("alice"), 2);
 }
 
 class LostMeetingTest : public RecordedMeetingTest {

@@ -1,44 +1,58 @@
 #include "call/controller/meeting_tracker.h"
 
 #include <algorithm>
+#include <functional>
 
 namespace ronde {
 namespace {
 
 // Any one of them keeps a waiting recording from the current meeting, so the oldest can be dropped.
 constexpr size_t kMaxPastIntervalCount = 8;
+// The roster lists a lost participant until the first report after its grace period.
+constexpr TimeDelta kMaxLossListingDuration = kResumeGracePeriod + 1s;
 
 }  // namespace
 
 void MeetingTracker::HandleReport(const EdgeReport& report, bool detects_losses, WallTime now) {
-  for (const Departure& departure : report.departures) HandleDeparture(departure, now);
   const Participant* earliest = nullptr;
   for (const Participant& participant : report.participants) {
     if (!participant.is_unconfirmed &&
         (earliest == nullptr || participant.GetMeeting().start_time < earliest->GetMeeting().start_time))
       earliest = &participant;
   }
-  if (earliest != nullptr) AddPresence(*earliest, now);
+  // A report can span an outage. In another order, a later stay would end a meeting that an earlier one
+  // continues.
+  std::multimap<WallTime, std::function<void()>> stays;
+  for (const Departure& departure : report.departures)
+    stays.emplace(departure.participant.GetMeeting().start_time, [&] { HandleDeparture(departure, now); });
+  for (const Departure& loss : report.unreported_losses)
+    stays.emplace(loss.participant.GetMeeting().start_time, [&] { HandleLateLoss(loss, now); });
+  if (earliest != nullptr)
+    stays.emplace(earliest->GetMeeting().start_time, [&] { AddPresence(*earliest, now); });
+  for (const auto& [start_time, add_stay] : stays) add_stay();
   if (!detects_losses) {
     leave_times_.clear();
-    return last_seen_times_.clear();
+    return presences_.clear();
   }
   for (const Participant& participant : report.participants) {
-    WallTime& last_seen_time = last_seen_times_.try_emplace(participant.identity, now).first->second;
-    if (!participant.is_unconfirmed) last_seen_time = now;
+    Presence& presence = presences_.try_emplace(participant.identity, Presence{now}).first->second;
+    if (participant.is_unconfirmed) continue;
+    presence = {now};
+    if (const auto loss = report.loss_times.find(participant.id); loss != report.loss_times.end())
+      presence.loss_time = std::min(loss->second, now);
   }
   if (now < next_pruning_time_) return;
   next_pruning_time_ = now + kResumeTimeout;
-  const auto is_expired = [&](const auto& entry) { return now - entry.second > kResumeTimeout; };
-  std::erase_if(last_seen_times_, is_expired);
-  std::erase_if(leave_times_, is_expired);
+  std::erase_if(presences_,
+                [&](const auto& entry) { return now - entry.second.last_seen_time > kResumeTimeout; });
+  std::erase_if(leave_times_, [&](const auto& entry) { return now - entry.second > kResumeTimeout; });
 }
 
 void MeetingTracker::HandleDeparture(const Departure& departure, WallTime now) {
   const Participant& participant = departure.participant;
   if (departure.reason == DepartureReason::kReplaced) return;
   const WallTime time = std::min(departure.time.value_or(now), now);
-  const bool was_seen = last_seen_times_.erase(participant.identity) > 0;
+  const bool was_seen = presences_.erase(participant.identity) > 0;
   WallTime& leave_time = leave_times_[participant.identity];
   leave_time = std::max(leave_time, time);
   if (was_seen) last_leave_time_ = std::max(last_leave_time_, time);
@@ -51,6 +65,28 @@ void MeetingTracker::HandleDeparture(const Departure& departure, WallTime now) {
   // An edge that could not reach a controller reports it late.
   if (AddEarlierMeeting(participant.join_time, time)) return;
   AddPresence(participant, time);
+  last_leave_time_ = std::max(last_leave_time_, time);
+  AddDepartedVideo(participant);
+}
+
+void MeetingTracker::HandleLateLoss(const Departure& loss, WallTime now) {
+  const Participant& participant = loss.participant;
+  if (!loss.time || HasLeft(participant) || participant.join_time <= call_end_time_) return;
+  const WallTime time = std::min(*loss.time + kResumeGracePeriod, now);
+  if (meeting_ && time < meeting_->start_time)
+    return AddPastInterval({participant.join_time, CreateLostStop(time), time});
+  AddPresence(participant, time);
+  AddDepartedVideo(participant);
+  Presence& presence = presences_[participant.identity];
+  if (presence.last_seen_time <= time) presence = {time, loss.time};
+}
+
+bool MeetingTracker::HasLeft(const Participant& participant) const {
+  const auto leave = leave_times_.find(participant.identity);
+  return leave != leave_times_.end() && leave->second >= participant.join_time;
+}
+
+void MeetingTracker::AddDepartedVideo(const Participant& participant) {
   if (!participant.sources.empty())
     interval_.departed_video_time =
         std::min(participant.join_time, interval_.departed_video_time.value_or(WallTime::max()));
@@ -66,9 +102,7 @@ bool MeetingTracker::AdoptState(const CallState& state, WallTime presence_time) 
   presence_time = std::max(presence_time, join_time);
   if (AddEarlierMeeting(join_time, presence_time)) return false;
   for (const Participant* participant : participants) {
-    const auto leave = leave_times_.find(participant->identity);
-    if (leave == leave_times_.end() || leave->second < participant->join_time)
-      last_seen_times_.try_emplace(participant->identity, presence_time);
+    if (!HasLeft(*participant)) presences_.try_emplace(participant->identity, Presence{presence_time});
   }
   AddPresence(state.meeting.value_or(Meeting{join_time}), join_time, presence_time);
   return true;
@@ -80,7 +114,8 @@ void MeetingTracker::AddPresence(const Participant& participant, WallTime presen
 
 void MeetingTracker::AddPresence(const Meeting& meeting, WallTime join_time, WallTime presence_time) {
   // A controller that is cut off keeps its roster, so only the reports show that a meeting went on.
-  if (IsOccupied() && meeting.start_time > last_presence_time_ + kRejoinTimeout)
+  if (IsOccupied() && meeting.start_time > last_presence_time_ &&
+      meeting.start_time > FindMaxJoinTimeAfterLosses().value_or(last_presence_time_ + kRejoinTimeout))
     EndMeeting(last_presence_time_);
   if (!meeting_ || (interval_.end && meeting.start_time > interval_.max_join_time)) {
     if (meeting_) AddPastInterval(interval_);
@@ -113,11 +148,27 @@ void MeetingTracker::SetOccupied(bool is_occupied, WallTime now) {
   if (!is_occupied) EndMeeting(now);
 }
 
+std::optional<WallTime> MeetingTracker::FindMaxJoinTimeAfterLosses() const {
+  std::optional<WallTime> loss_time;
+  for (const auto& [identity, presence] : presences_) {
+    if (!presence.loss_time && presence.last_seen_time + kRejoinTimeout >= last_presence_time_)
+      return std::nullopt;
+    loss_time = std::max(loss_time, presence.loss_time);
+  }
+  if (!loss_time) return std::nullopt;
+  return std::max(
+      {*loss_time + kMaxLossListingDuration, last_leave_time_ + kRejoinTimeout, last_presence_time_});
+}
+
 void MeetingTracker::EndMeeting(WallTime empty_time) {
+  empty_time = std::min(empty_time, FindMaxJoinTimeAfterLosses().value_or(empty_time));
   PendingStop end{last_presence_time_, last_presence_time_ + kRejoinTimeout, StopReason::kParticipantsLeft};
   interval_.max_join_time = end.deadline;
-  for (const auto& [identity, time] : last_seen_times_) {
-    if (time + kResumeTimeout <= end.deadline) continue;
+  for (const auto& [identity, presence] : presences_) {
+    const WallTime time = presence.last_seen_time;
+    // The entry remains, because a resume can merge its meeting with this one.
+    const bool is_of_earlier_meeting = !past_intervals_.empty() && time < meeting_->start_time;
+    if (is_of_earlier_meeting || time <= call_end_time_ || time + kResumeTimeout <= end.deadline) continue;
     end = {empty_time, time + kResumeTimeout, StopReason::kParticipantsLost};
     interval_.max_join_time = std::max(empty_time, std::min(last_leave_time_, empty_time) + kRejoinTimeout);
   }

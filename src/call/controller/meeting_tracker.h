@@ -45,7 +45,12 @@ class MeetingTracker {
   bool AddEarlierMeeting(WallTime first_join_time, WallTime last_presence_time);
   // The current meeting continues the one that was in progress at `time`.
   void MergeMeeting(WallTime time);
+  // Nobody who was last seen by `time` can resume.
+  void SetCallEndTime(std::optional<WallTime> time) { call_end_time_ = time; }
 
+  // Returns until when a join continues the meeting, if the edges have reported the loss of everyone who has
+  // not left.
+  std::optional<WallTime> FindMaxJoinTimeAfterLosses() const;
   bool IsOccupied() const { return meeting_ && !interval_.end; }
   // The current meeting, or the last one of an empty call.
   const std::optional<Meeting>& GetMeeting() const { return meeting_; }
@@ -60,6 +65,15 @@ class MeetingTracker {
   WallTime GetLastPresenceTime() const { return last_presence_time_; }
 
  private:
+  struct Presence {
+    WallTime last_seen_time;
+    std::optional<WallTime> loss_time;  // As reported by the edge.
+  };
+
+  // See `EdgeReport::unreported_losses`.
+  void HandleLateLoss(const Departure& loss, WallTime now);
+  bool HasLeft(const Participant& participant) const;
+  void AddDepartedVideo(const Participant& participant);
   // The participant was in the call from its join until `presence_time`.
   void AddPresence(const Participant& participant, WallTime presence_time);
   void AddPresence(const Meeting& meeting, WallTime join_time, WallTime presence_time);
@@ -77,9 +91,10 @@ class MeetingTracker {
   WallTime last_occupied_time_ = WallTime::min();
   WallTime last_leave_time_ = WallTime::min();
   // By identity, of those who have not said that they left.
-  std::map<std::string, WallTime> last_seen_times_;
+  std::map<std::string, Presence> presences_;
   // By identity. The state that another edge hands over can still list them.
   std::map<std::string, WallTime> leave_times_;
+  std::optional<WallTime> call_end_time_;
   WallTime next_pruning_time_;
 };
 

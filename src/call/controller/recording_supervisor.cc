@@ -144,6 +144,7 @@ std::optional<Meeting> RecordingSupervisor::DescribeMeeting() const {
 void RecordingSupervisor::ApplySettings(const CallSettings& settings) {
   settings_ = settings;
   call_end_time_ = std::max(call_end_time_, settings.GetLastEndTime());
+  meeting_.SetCallEndTime(call_end_time_);
   UpdateMeeting();
 }
 
@@ -329,9 +330,11 @@ void RecordingSupervisor::UpdateRefusalNote() {
 }
 
 void RecordingSupervisor::UpdateLossNote() {
-  const std::optional<WallTime> max_join_time = binding_.FindObservedMaxJoinTime();
+  // The controller can move while the roster still lists the lost participants.
+  const std::optional<WallTime> max_join_time =
+      binding_.IsInProgress() ? meeting_.FindMaxJoinTimeAfterLosses() : binding_.FindObservedMaxJoinTime();
   if (!max_join_time || !record_ || record_->pending_stop || FindArmedTime(*record_) ||
-      binding_.GetPendingStop()->reason != StopReason::kParticipantsLost)
+      (binding_.GetPendingStop() && binding_.GetPendingStop()->reason != StopReason::kParticipantsLost))
     return loss_note_.WithdrawNote();
   // With these times, a holder of release 0.2.0 changes no record.
   loss_note_.UpdateNote(record_->start_time, record_->start_time, /*video_start_time=*/{},
@@ -424,7 +427,7 @@ bool RecordingSupervisor::EditRecord(RecordingRecord& record) const {
   }
   if (binding_.NeedsLastActivityTime()) return std::exchange(record.save_fault, save_fault_) != save_fault_;
   const std::optional<PendingStop>& pending_stop = binding_.GetPendingStop();
-  if (pending_stop && stop_time_ && now >= *stop_time_)
+  if (pending_stop && record.pending_stop == pending_stop && stop_time_ && now >= *stop_time_)
     return record.SetStopTime(pending_stop->empty_time, pending_stop->reason);
 
   bool has_changed = false;

@@ -27,6 +27,8 @@ constexpr TimeDelta kResumeAcceptanceTimeout = 300ms;
 // Bounds the size of a meeting note. More identities count as a meeting, also if all are refused.
 constexpr size_t kMaxNotedIdentityCount = 8;
 constexpr size_t kMaxHeldMessageCount = 1000;
+// Bounds the size of a report. The oldest loss is dropped.
+constexpr size_t kMaxUnreportedLossCount = 1000;
 
 }  // namespace
 
@@ -165,6 +167,8 @@ void EdgeCall::RemoveMember(const Participant& participant, bool has_left) {
   if (local == nullptr) return;
   local->member = nullptr;
   local->expiry_time = context_.scheduler.GetNow() + (has_left ? TimeDelta() : kResumeGracePeriod);
+  local->loss_time =
+      has_left || local->is_handover_pending ? std::nullopt : std::optional(context_.scheduler.GetWallTime());
   if (local->is_handover_pending) {
     // It was never the participant's connection, so it gets no grace period and its refusal is no departure.
     local->expiry_time = context_.scheduler.GetNow();
@@ -240,6 +244,8 @@ void EdgeCall::AddTimelineEvent(TimelineEventType type, ParticipantId participan
 // The controller may have dated the first video by another edge in the meantime, which only the note
 // corrects.
 void EdgeCall::HandleAcknowledgement() {
+  acknowledgement_time_ = context_.scheduler.GetNow();
+  unreported_losses_.clear();
   unreported_presence_time_.reset();
   meeting_note_time_ = Timestamp::max();
   std::exchange(has_unreported_join_, false) && meeting_note_.IsOld() ? meeting_note_.AbandonNote()
@@ -367,8 +373,17 @@ void EdgeCall::DeliverData(const DataMessage& message) {
 
 void EdgeCall::FillReport(EdgeReport& report) {
   std::erase_if(participants_, [&](const auto& entry) {
-    return entry.second.member == nullptr && entry.second.expiry_time <= report.send_time;
+    const LocalParticipant& local = entry.second;
+    if (local.member != nullptr || local.expiry_time > report.send_time) return false;
+    if (local.loss_time && local.is_admitted && !local.is_superseded && !local.participant.is_unconfirmed &&
+        acknowledgement_time_ < local.expiry_time - kResumeGracePeriod) {
+      if (unreported_losses_.size() == kMaxUnreportedLossCount)
+        unreported_losses_.erase(unreported_losses_.begin());
+      unreported_losses_.push_back({local.participant, DepartureReason::kTimeout, local.loss_time});
+    }
+    return true;
   });
+  report.unreported_losses = unreported_losses_;
   for (auto& [participant_id, local] : participants_) {
     local.is_reported_as_confirmed = !local.is_handover_pending && !local.participant.is_unconfirmed;
     report.has_pending_handover |= local.is_handover_pending;
@@ -376,6 +391,7 @@ void EdgeCall::FillReport(EdgeReport& report) {
       report.pending_handovers.emplace_back(participant_id, local.participant.generation);
     } else {
       report.participants.push_back(local.participant);
+      if (local.loss_time) report.loss_times[participant_id] = *local.loss_time;
     }
   }
   for (const auto& [key, count] : rendition_demand_counts_) report.demanded_renditions.insert(key);

@@ -123,6 +123,7 @@ class EdgeCall {
     Participant participant;
     Member* member = nullptr;  // Null while disconnected.
     Timestamp expiry_time;
+    std::optional<WallTime> loss_time;  // Set if the connection has ended without a leave.
     bool is_superseded = false;
     bool is_reported_as_confirmed = false;
     bool is_handover_pending = false;
@@ -161,6 +162,8 @@ class EdgeCall {
   DataSequence data_sequence_{context_, call_id_, controller_link_.GetController(),
                               std::bind_front(&EdgeCall::DeliverData, this)};
   MeetingNoteAuthor meeting_note_;
+  Timestamp acknowledgement_time_ = Timestamp::min();
+  std::vector<Departure> unreported_losses_;
   // While no controller has acknowledged a participant: when the last one was connected, and when the note is
   // due.
   std::optional<WallTime> unreported_presence_time_;

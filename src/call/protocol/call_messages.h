@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 #include <variant>
 
@@ -82,10 +83,15 @@ struct EdgeReport {
   ConnectionGenerations pending_handovers;
   // Sent with `previous_state`, which shows that its meeting was in progress only until this time.
   std::optional<WallTime> previous_presence_time;
+  // When the connections of those `participants` ended who are in their grace period.
+  std::map<ParticipantId, WallTime> loss_times;
+  // Admitted participants whose grace period has passed without a response. Each has the time of its loss,
+  // and may still resume.
+  std::vector<Departure> unreported_losses;
 
   RONDE_SERIALIZE(call_id, send_time, participants, demanded_renditions, state_version, previous_state,
                   settings_version, previous_settings, departures, has_pending_handover, needs_h264_cameras,
-                  composite_viewers, pending_handovers, previous_presence_time)
+                  composite_viewers, pending_handovers, previous_presence_time, loss_times, unreported_losses)
 };
 
 struct CallStateUpdate {

@@ -74,13 +74,14 @@ void CallEventLog::RestartTimeout(ParticipantId participant_id, const CallEventS
                               : Expiry{std::max(expiry.time, start_time + kParticipantTimeout)};
 }
 
-void CallEventLog::ExtendTimeout(const Participant& participant, Timestamp last_report_time) {
+bool CallEventLog::ExtendTimeout(const Participant& participant, Timestamp last_report_time) {
   const auto member = state_.members.find(participant.id);
   if (member == state_.members.end() || member->second.generation != participant.generation ||
       member->second.is_replaced)
-    return;
+    return false;
   Timestamp& expiry_time = expiries_.at(participant.id).time;
   expiry_time = std::max(expiry_time, last_report_time + kParticipantTimeout);
+  return true;
 }
 
 void CallEventLog::AdvanceReplay(Timestamp time) {
@@ -119,7 +120,10 @@ void CallEventLog::ApplyReport(std::span<const Participant> participants,
   for (const auto& [participant, reason, time, is_unadmitted] : departures) {
     ConfirmReplacement(participant, reason);
     // A stay can be shorter than the time to the next report that a controller answers.
-    if (reason == DepartureReason::kLeft && !participant.is_dialling) AddParticipant(participant);
+    if (reason == DepartureReason::kLeft && !participant.is_dialling) {
+      RemovePredecessor(participant, departures);
+      AddParticipant(participant);
+    }
     const auto member = state_.members.find(participant.id);
     const bool is_eviction = reason == DepartureReason::kRemoved || reason == DepartureReason::kCallEnded;
     if (member == state_.members.end() ||

@@ -136,8 +136,8 @@ class CallEventLog {
   void RestartTimeouts(Timestamp start_time);
   // In a replay: moves the log's clock to `time`, and applies the timeouts on the way.
   void AdvanceReplay(Timestamp time);
-  // In a replay: reports repeat `participant` until `last_report_time`.
-  void ExtendTimeout(const Participant& participant, Timestamp last_report_time);
+  // `participant` was present until `last_report_time`. Returns false unless it is a member's connection.
+  bool ExtendTimeout(const Participant& participant, Timestamp last_report_time);
   // Returns the log's clock to the present.
   void FinishReplay();
   // Removes the events before `end_sequence`.

@@ -67,11 +67,32 @@ const CallEventState* EventOwner::FindState() const {
 }
 
 void EventOwner::HandleReport(const EdgeReport& report, const CallSettings& settings) {
-  if (log_) {
-    log_->ApplySettings(settings);
-    return log_->ApplyReport(report.participants, report.departures);
+  if (log_) log_->ApplySettings(settings);
+  if (!report.loss_times.empty() || !report.unreported_losses.empty())
+    return ApplyReport(ResolveLosses(report, settings), settings);
+  ApplyReport(report, settings);
+}
+
+void EventOwner::ApplyReport(const EdgeReport& report, const CallSettings& settings) {
+  log_ ? log_->ApplyReport(report.participants, report.departures) : backlog_->AddReport(report, settings);
+}
+
+EdgeReport EventOwner::ResolveLosses(const EdgeReport& report, const CallSettings& settings) {
+  const WallTime wall_time = context_.scheduler.GetWallTime();
+  EdgeReport resolved{.departures = report.departures};
+  for (const Departure& loss : report.unreported_losses) {
+    // An earlier report had a participant who names a meeting.
+    if (!loss.participant.meeting && !settings.FindEviction(loss.participant, wall_time))
+      resolved.participants.push_back(loss.participant);
   }
-  backlog_->AddReport(report, settings);
+  for (const Participant& participant : report.participants) {
+    if (const auto loss = report.loss_times.find(participant.id); log_ && loss != report.loss_times.end()) {
+      const TimeDelta age = std::clamp(wall_time - loss->second, TimeDelta(), kResumeGracePeriod);
+      if (log_->ExtendTimeout(participant, context_.scheduler.GetNow() - age)) continue;
+    }
+    resolved.participants.push_back(participant);
+  }
+  return resolved;
 }
 
 void EventOwner::HandleRecordingChange() {

@@ -93,6 +93,10 @@ class EventOwner {
   void CallPeer(NodeId node_id, const Request& request, const Callback& on_success);
   bool IsDue(const Peer& peer) const;
   void FetchCopies();
+  // Returns the participants whose stay or timeout `report` starts now, and its departures. The timeout of a
+  // member who was lost starts at the loss instead.
+  EdgeReport ResolveLosses(const EdgeReport& report, const CallSettings& settings);
+  void ApplyReport(const EdgeReport& report, const CallSettings& settings);
   void FetchPage(NodeId node_id, bool is_recovered);
   void AppendRecoveredCopies();
   void AdvanceRecovery();
