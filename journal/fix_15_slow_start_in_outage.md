@@ -8,3 +8,6 @@ Found by a model tester. It took 0.8 s before the fix of 2.1.
 The two waits cannot overlap, since the settings decide whether the join begins a meeting.
 
 **Test.** `ThreeNodeKnownIssueTest.CallStartsWithinASecondWithoutEtcdAndOneNode` is expected to fail.
+
+**Why the test cannot pass.** The guarantee waits for every holder that answers within 1 s, and the note does not exist before the join. A dead
+holder and one that answers after 0.9 s look the same until then.

@@ -13,7 +13,7 @@ to 600 ms of a monitor's silence. Both only omit votes, which the Spin models al
 read the monitor now rewrites its key, and takes the watch event as the answer.
 
 **Cost.** Five reads per second and monitor while a node is silent. A node that died in an outage was revoked 249 ms after etcd's start instead of
-146 (real processes, one run each). If etcd's round trip is 1.2 s, a simulated revocation takes about 3 s.
+146 (real processes, one run each). With an etcd round trip of 850 ms, a simulated failover takes 3.0 s instead of 2.4.
 
 **Tests.** `GrantsNodeThatReturnsWhileStoreIsDown` and `GetsForwardedHeartbeatsBeforeItsSilenceTimeout` of `MonitorTest`, and
 `tests/faults/regressions/node_without_lease_or_revocation.toml`. Three tests of delayed revocations and `ReportsWriterThatHasLostItsLease` need

@@ -107,6 +107,7 @@ void VideoSender::CaptureFrame() {
   const bool has_picture = history_.has_media && HasNewPicture();
   for (int layer_index = 0; layer_index < std::ssize(layers_); ++layer_index) {
     const Layer& layer = layers_[layer_index];
+    if (GetCaptureTime() < layer.pause_end_time) continue;
     if (layer.is_active && (has_picture || IsKeyframeDue(layer))) SendLayerFrame(layer_index);
   }
   ++frame_index_;
@@ -139,6 +140,11 @@ void VideoSender::SendLayerFrame(int layer_index) {
   // Later frames would reference the one that the full pacer dropped.
   if (!connection_->SendFrame(config_.track_index, layer_index, frame, rtp_timestamp)) {
     layer.keyframe_time = RunTime::min();
+    // If the last keyframe has just filled the pacer, each further one would too, and no other frame would
+    // fit.
+    constexpr TimeDelta kPacerDrainDuration = 500ms;
+    if (!frame->is_keyframe && stamp.capture_time - layer.last_keyframe_time < kPacerDrainDuration)
+      layer.pause_end_time = stamp.capture_time + kPacerDrainDuration;
   }
 }
 

@@ -58,6 +58,7 @@ class VideoSender {
     bool is_active = true;
     std::optional<RunTime> keyframe_time;  // A frame captured at or after this time is a keyframe.
     RunTime last_keyframe_time{};
+    RunTime pause_end_time = RunTime::min();  // No frame is encoded before it.
     LayerParameters parameters;
     std::deque<RecentFrame> recent_frames;
   };

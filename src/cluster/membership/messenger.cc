@@ -53,8 +53,11 @@ Messenger::~Messenger() {
 Registration Messenger::AttachMembership(Membership& membership) {
   RONDE_CHECK(membership_ == nullptr);
   membership_ = &membership;
-  membership_observer_ = membership.AddObserver(
-      {.on_node_revoked = [this](const NodeIdentity& node) { FailCallsToNode(node); }});
+  const auto update_cluster_size = [this] { transport_->SetClusterSize(membership_->GetLiveNodes().size()); };
+  update_cluster_size();
+  membership_observer_ =
+      membership.AddObserver({.on_node_revoked = [this](const NodeIdentity& node) { FailCallsToNode(node); },
+                              .on_view_changed = update_cluster_size});
   return Registration(guard_.Bind([this] {
     membership_ = nullptr;
     membership_observer_ = {};

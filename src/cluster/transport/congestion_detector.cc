@@ -8,12 +8,12 @@ namespace {
 
 constexpr TimeDelta kMinWindowDuration = 200ms;
 constexpr TimeDelta kMaxWindowDuration = 2s;
-// Fewer peers can be slow together for reasons of their own, and their retries are too few to matter.
-constexpr size_t kMinSampleCount = 8;
 // Above the first probe of a lane, which a queue of this length makes needless.
 constexpr TimeDelta kMinDelay = 40ms;
 // Recovering one lost packet on an idle network takes 55 ms, and a frame is given up after 200 ms.
 constexpr TimeDelta kMinSevereDelay = 150ms;
+// To begin congestion with under kMinSampleCount samples. Random loss can delay so few by less than this.
+constexpr TimeDelta kMinDelayOfFewSamples = 2 * kMinSevereDelay;
 // Leaves the control lane a retransmission within its lifetime.
 constexpr TimeDelta kMaxDelay = 1s;
 // Without a new peak, the delay is held for the first duration, and falls to zero during the second.
@@ -22,16 +22,21 @@ constexpr TimeDelta kDecayDuration = 2s;
 
 }  // namespace
 
+void CongestionDetector::SetClusterSize(size_t node_count) {
+  min_sample_count_ = std::clamp(node_count / 2, kMinSampleCountOfSmallCluster, kMinSampleCount);
+}
+
 void CongestionDetector::AddSample(TimeDelta ack_delay, uint64_t& link_window_number, Timestamp now) {
   if (now - window_start_time_ > kMaxWindowDuration) {
     previous_median_ = {};
     StartWindow(now);
   }
   if (std::exchange(link_window_number, window_number_) != window_number_) samples_.push_back(ack_delay);
-  if (now - window_start_time_ < kMinWindowDuration || samples_.size() < kMinSampleCount) return;
+  if (now - window_start_time_ < kMinWindowDuration || samples_.size() < min_sample_count_) return;
 
   const auto median = samples_.begin() + std::ssize(samples_) / 2;
   std::ranges::nth_element(samples_, median);
+  if (samples_.size() < kMinSampleCount && *median < kMinDelayOfFewSamples && GetDelay(now) == 0us) return;
   // A pause of this process, or the end of a partition, makes only one window late.
   const TimeDelta delay = std::min({*median, std::exchange(previous_median_, *median), kMaxDelay});
   if (delay >= std::max(kMinDelay, GetDelay(now))) {

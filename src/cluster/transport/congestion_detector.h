@@ -15,6 +15,8 @@ class CongestionDetector {
   // `episode_count` is incremented when congestion begins, and must outlive this object.
   explicit CongestionDetector(uint64_t& episode_count) : episode_count_(episode_count) {}
 
+  // A node of a small cluster has fewer links, so a window needs fewer samples.
+  void SetClusterSize(size_t node_count);
   // `ack_delay` is from the first transmission of some data to its acknowledgement. Each link passes its own
   // `link_window_number`, initially zero, which limits it to one sample per window.
   void AddSample(TimeDelta ack_delay, uint64_t& link_window_number, Timestamp now);
@@ -28,9 +30,15 @@ class CongestionDetector {
   bool IsSevere(Timestamp now) const;
 
  private:
+  // Fewer peers can be slow together for reasons of their own.
+  static constexpr size_t kMinSampleCount = 8;
+  // One slow peer does not move the median.
+  static constexpr size_t kMinSampleCountOfSmallCluster = 3;
+
   void StartWindow(Timestamp now);
 
   uint64_t& episode_count_;
+  size_t min_sample_count_ = kMinSampleCount;
   uint64_t window_number_ = 1;
   Timestamp window_start_time_;
   std::vector<TimeDelta> samples_;

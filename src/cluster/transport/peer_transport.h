@@ -46,6 +46,7 @@ class PeerTransport {
   }
 
   // See CongestionDetector.
+  void SetClusterSize(size_t node_count) { context_.congestion.SetClusterSize(node_count); }
   TimeDelta GetCongestionDelay() const { return context_.congestion.GetDelay(context_.scheduler.GetNow()); }
   bool IsNetworkCongested() const { return context_.congestion.IsSevere(context_.scheduler.GetNow()); }
   size_t GetPeerCount() const { return links_.size(); }
