@@ -31,6 +31,9 @@ events = [
   ExpectKnownIssue("3.2", resume_ms <= 3000);
 }
 
+// These simulations take seconds each in the release build, which is too long for the other builds.
+#if defined(NDEBUG) && !defined(__SANITIZE_ADDRESS__)
+
 // Before the zone's loss, a call has 1.03 nodes.
 TEST(SaturationTest, KnownIssueCallsGatherAfterACongestedZoneLoss) {
   const double nodes_per_call = SimulateFigure("/placement/nodes_per_call", R"(
@@ -71,6 +74,8 @@ TEST(SaturationTest, KnownIssueCongestionRevokesNoHealthyNode) {
     has_false_failover = SimulateFigure("/false_failovers", CreateCongestedWorkload(seed)) > 0;
   ExpectKnownIssue("3.9", !has_false_failover);
 }
+
+#endif
 
 }  // namespace
 }  // namespace ronde::tools
