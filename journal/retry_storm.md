@@ -130,4 +130,4 @@ The link stayed full, since 11,000 refused clients each sent an offer every 8 s.
 
 ### Limits
 
-A cluster of under nine nodes may have too few links for the signal. A link that breaks during congestion gets its detour only afterwards.
+A small cluster has [fewer links for the signal](known_3_8_congestion_collapse.md). A link that breaks during congestion gets its detour only afterwards.
