@@ -5,11 +5,13 @@ import { test } from "node:test";
 
 import { Cluster } from "./cluster.js";
 import { SdkClient } from "./sdk_client.js";
+import { waitUntilPasses } from "./wait.js";
 
 // Runs in the page. Replaces the WebSocket with a node whose messages the test scripts.
 function installMockNode() {
   window.node = {
     joins: [],
+    roundTripMs: 0,
     onJoin: (socket) => socket.admit(),
     onPing: (socket) => socket.deliver({ type: "pong" }),
     sleep: (delayMs) => new Promise((resolve) => setTimeout(resolve, delayMs)),
@@ -23,16 +25,16 @@ function installMockNode() {
 
     constructor(url) {
       this.url = url;
-      setTimeout(() => this.onopen());
+      setTimeout(() => this.onopen(), 2 * node.roundTripMs);
     }
 
     send(text) {
       const message = JSON.parse(text);
-      if (message.type === "ping") setTimeout(() => node.onPing(this));
+      if (message.type === "ping") setTimeout(() => node.onPing(this), node.roundTripMs);
       if (message.type !== "join") return;
       node.socket = this;
       node.joins.push(message);
-      setTimeout(() => node.onJoin(this, message));
+      setTimeout(() => node.onJoin(this, message), node.roundTripMs);
     }
 
     deliver(message) {
@@ -203,6 +205,17 @@ test("the SDK's session", async (context) => {
       delete document.hidden;
     });
     await client.waitForEvent("reconnecting");
+  });
+
+  await runCase("stays connected and starts a handover with a round trip of 700 ms", async () => {
+    await client.evaluate(async () => {
+      node.roundTripMs = 700;
+      await node.join();
+      await node.sleep(4000);
+    });
+    assert.deepEqual(await client.listEvents("reconnecting"), []);
+    await client.evaluate(() => node.socket.deliver({ type: "reconnect", handover_url: "ws://other" }));
+    await waitUntilPasses(async () => assert.ok(await client.evaluate(() => node.joins[1]?.resume.handover)));
   });
 });
 

@@ -25,7 +25,9 @@ import { TransportFallback } from "./transport_fallback.js";
 
 const FIRST_JOIN_TIMEOUT_MS = 10_000;
 const REDIRECT_TIMEOUT_MS = 2000;
-const HANDOVER_TIMEOUT_MS = 1000;
+const MIN_HANDOVER_TIMEOUT_MS = 1000;
+// DNS, TCP, TLS and the WebSocket upgrade take up to five.
+const HANDOVER_TIMEOUT_ROUND_TRIPS = 6;
 const STANDBY_PROBE_TIMEOUT_MS = 1000;
 // A slow node may carry out a join this long after the client has given it up.
 const ABANDONED_JOIN_LIFETIME_MS = 10_000;
@@ -248,6 +250,7 @@ export class CallClient {
         this.reconnect();
         this.silenceTime = performance.now();
       },
+      signalling.initialRoundTripMs,
     );
     const session = (this.session = { signalling, media, silenceDetector });
     if (this.hasLeft) return this.leave();
@@ -295,7 +298,9 @@ export class CallClient {
         handover: true,
       },
     });
-    const [signalling, media, joined] = await this.connect([url], createCredentials, HANDOVER_TIMEOUT_MS);
+    const roundTripMs = session.silenceDetector.getRoundTripMs();
+    const timeoutMs = Math.max(MIN_HANDOVER_TIMEOUT_MS, HANDOVER_TIMEOUT_ROUND_TRIPS * roundTripMs);
+    const [signalling, media, joined] = await this.connect([url], createCredentials, timeoutMs);
     const handover = new Handover(signalling, media);
     try {
       await this.startMedia(media, joined);
@@ -324,7 +329,7 @@ export class CallClient {
 
   private handleMessage(session: Session, message: NodeMessage): void {
     const { media, silenceDetector } = session;
-    silenceDetector.recordMessage();
+    silenceDetector.recordMessage(message.type === "pong");
     if (message.type === "call" || message.type === "participants") this.completeAdmission();
     if (this.deferredMessages) return void this.deferredMessages.push([session, message]);
     if ("request_id" in message) return this.requests.handleResponse(message);

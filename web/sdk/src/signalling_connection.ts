@@ -20,7 +20,11 @@ export interface SpareStandbys {
 
 /** One WebSocket to one node. */
 export class SignallingConnection {
-  private constructor(private readonly socket: WebSocket) {}
+  private constructor(
+    private readonly socket: WebSocket,
+    /** An upper bound, from the handshake and the answer to the first message. */
+    public initialRoundTripMs: number,
+  ) {}
 
   /** Connects to all `urls` at once and keeps the first that completes its handshake. `urls[0]` has a lead. */
   static async connect(
@@ -29,11 +33,16 @@ export class SignallingConnection {
     { spareUrls, maxPendingCount }: SpareStandbys = { spareUrls: [], maxPendingCount: 0 },
   ): Promise<SignallingConnection> {
     const sockets: WebSocket[] = [];
+    const handshakeDurationsMs = new Map<WebSocket, number>();
     const openSocket = (url: string, socketTimeoutMs: number) => {
+      const startTime = performance.now();
       const socket = new WebSocket(url);
       sockets.push(socket);
       return new Promise<WebSocket>((resolve, reject) => {
-        socket.onopen = () => resolve(socket);
+        socket.onopen = () => {
+          handshakeDurationsMs.set(socket, performance.now() - startTime);
+          resolve(socket);
+        };
         socket.onclose = reject;
         setTimeout(reject, socketTimeoutMs);
       });
@@ -66,7 +75,8 @@ export class SignallingConnection {
     const firstSocket = (await Promise.race([handshakes[0], lead]).catch(() => undefined)) ?? fastestSocket;
     for (const socket of sockets) if (socket !== firstSocket) socket.close();
     if (!firstSocket) throw new RondeError("unavailable", `cannot connect to ${urls.join(" or ")}`);
-    return new SignallingConnection(firstSocket);
+    // TCP and the WebSocket upgrade take one round trip each.
+    return new SignallingConnection(firstSocket, handshakeDurationsMs.get(firstSocket)! / 2);
   }
 
   get url(): string {
@@ -80,12 +90,14 @@ export class SignallingConnection {
     timeoutMs: number,
   ) {
     type Answer = Extract<NodeMessage, { type: Type }>;
+    const startTime = performance.now();
     return new Promise<Answer>((resolve, reject) => {
       const rejectAsUnavailable = (problem: string) =>
         reject(new UnansweredJoin("unavailable", `${this.url} ${problem}`));
       setTimeout(rejectAsUnavailable, timeoutMs, `did not answer within ${timeoutMs} ms`);
       this.setHandlers(
         (answer) => {
+          this.initialRoundTripMs = Math.min(this.initialRoundTripMs, performance.now() - startTime);
           if (answer.type === answerType) resolve(answer as Answer);
           if (answer.type === "redirect") reject(new Redirect(answer.url));
           if (answer.type === "error")

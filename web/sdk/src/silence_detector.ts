@@ -6,6 +6,9 @@ const MIN_POLLS_AFTER_PING = 4;
 // Media can outlive the WebSocket, as when ICE moves to another network.
 const KEEPALIVE_INTERVAL_MS = 2000;
 const KEEPALIVE_TIMEOUT_MS = 5000;
+// The smallest sample counts, so that a stall of the node or the page does not delay the next detection.
+const ROUND_TRIP_SAMPLE_COUNT = 3;
+const PING_TIMEOUT_ROUND_TRIPS = 1.5;
 
 /** Resolves after `delayMs` without a timer, by posting tasks, between which other events are handled. */
 function yieldForDuration(delayMs: number): Promise<void> {
@@ -24,6 +27,9 @@ export class SilenceDetector {
   private timerTime = performance.now();
   private mediaTime = performance.now();
   private messageTime = performance.now();
+  /** Of the pings that await their pong, oldest first. */
+  private readonly pingTimes: number[] = [];
+  private roundTripsMs: number[];
   private ping: { time: number; pollCount: number; hasProbed?: boolean } | undefined;
 
   constructor(
@@ -31,11 +37,21 @@ export class SilenceDetector {
     private readonly sendPing: () => void,
     private readonly probeStandby: () => Promise<boolean>,
     private readonly onSilence: () => void,
-  ) {}
+    initialRoundTripMs: number,
+  ) {
+    this.roundTripsMs = [initialRoundTripMs];
+  }
 
-  recordMessage(): void {
+  recordMessage(isPong: boolean): void {
     this.messageTime = performance.now();
     this.ping = undefined;
+    const pingTime = isPong ? this.pingTimes.shift() : undefined;
+    if (pingTime !== undefined)
+      this.roundTripsMs = [...this.roundTripsMs, this.messageTime - pingTime].slice(-ROUND_TRIP_SAMPLE_COUNT);
+  }
+
+  getRoundTripMs(): number {
+    return Math.min(...this.roundTripsMs);
   }
 
   hasMessageSince(time: number): boolean {
@@ -70,9 +86,10 @@ export class SilenceDetector {
 
   private hasTimedOut(pingTime: number): boolean {
     const now = performance.now();
+    const timeoutMs = Math.max(PING_TIMEOUT_MS, PING_TIMEOUT_ROUND_TRIPS * this.getRoundTripMs());
     return (
       now - pingTime >= KEEPALIVE_TIMEOUT_MS ||
-      (now - pingTime >= PING_TIMEOUT_MS && now - this.mediaTime >= SILENCE_BEFORE_PING_MS + PING_TIMEOUT_MS)
+      (now - pingTime >= timeoutMs && now - this.mediaTime >= SILENCE_BEFORE_PING_MS + timeoutMs)
     );
   }
 
@@ -98,6 +115,7 @@ export class SilenceDetector {
       now - this.messageTime >= KEEPALIVE_INTERVAL_MS
     ) {
       this.ping = { time: now, pollCount: 0 };
+      this.pingTimes.push(now);
       this.sendPing();
     }
   }
