@@ -7,8 +7,8 @@ Known from the deployment guide, which stated it. Its other half, hidden segment
 **Fix.** Each write stamps the settings with a time that increases, and with its generation. The call's nodes keep their copy on disk, and write it back after a restore unless etcd has it. A controller applies its own copy before that.
 If the call was changed after the restore and before a copy arrived, the restrictions of both apply, so a readmission in that interval can be undone, once.
 
-**What remains.** The 200 does not wait for the disks. A change is lost if etcd loses it and its three nodes all die before their writes. A controller without a copy admits a removed participant until another node has written its copy back.
-Changes that a node of 0.2.0 made have no stamp, and are not restored.
+**What remains.** The 200 does not wait for the disks. A change is lost if etcd loses it and its three nodes all die before their writes.
+See also [OP-36](op_36_mute_during_restore.md) for nodes without a copy, and [OP-35](op_35_settings_of_previous_release.md) for changes by 0.2.0.
 
 **Tests.** `SettingsRestoreTest` and `SettingsFilesTest`.
 

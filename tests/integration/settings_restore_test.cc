@@ -1,4 +1,6 @@
+#include "call/controller/settings_store.h"
 #include "cluster/membership/membership_keys.h"
+#include "testing/known_issue.h"
 #include "tests/integration/api_test_support.h"
 
 namespace ronde::tools {
@@ -8,7 +10,7 @@ class SettingsRestoreTest : public ApiTest {
  protected:
   void SaveBackup() { backup_ = world_.GetMetadataService().ReadRange({"call-settings/", true}); }
   // Only the disks keep anything.
-  void RestoreBackup() {
+  void RestoreBackup(TimeDelta disk_latency = 0s) {
     simulation::SimulatedMetadataService& metadata = world_.GetMetadataService();
     world_.RunFor(3s);
     for (int index = 0; index < kNodeCount; ++index) cluster_.KillNode(index);
@@ -20,10 +22,25 @@ class SettingsRestoreTest : public ApiTest {
     values[std::string(kClusterGenerationKey)] = std::to_string(++generation_);
     for (const auto& [key, value] : values)
       ASSERT_TRUE(metadata.ApplyTransaction({.writes = {{key, value}}}));
-    for (int index = 0; index < kNodeCount; ++index)
+    for (int index = 0; index < kNodeCount; ++index) {
+      if (disk_latency > 0s) cluster_.GetNodeHost(index).GetDisk().SetLatency(disk_latency);
       ASSERT_TRUE(cluster_.RestartNode(index, index < 2 ? EventDisk::kEmpty : EventDisk::kKept));
+    }
     ASSERT_TRUE(cluster_.WaitUntilReady());
-    world_.RunFor(3s);
+    if (disk_latency == 0s) world_.RunFor(3s);
+  }
+  // Stores a removal as a node of 0.2.0 does, and restarts a node as its upgrade does.
+  void RemoveWithoutChangeTime(const std::string& identity) {
+    simulation::SimulatedMetadataService& metadata = world_.GetMetadataService();
+    const std::string key = "call-settings/call";
+    CallSettings settings{.expiry_time = client_host_.GetWallTime() + 1h};
+    for (const MetadataEntry& entry : metadata.ReadRange({key}))
+      settings = *SettingsFormat::Decode(entry.value, key);
+    settings.removed_identities.insert(identity);
+    ASSERT_TRUE(metadata.ApplyTransaction({.writes = {{key, SettingsFormat::Encode(settings)}}}));
+    cluster_.KillNode(0);
+    ASSERT_TRUE(cluster_.RestartNode(0, EventDisk::kKept));
+    world_.RunFor(5s);
   }
   std::string GetRefusalReason(const CallId& call_id, const std::string& identity) {
     ScriptedParticipant& participant =
@@ -51,6 +68,43 @@ TEST_F(SettingsRestoreTest, KeepsChangesAfterTheBackupThroughTwoRestores) {
   EXPECT_EQ(GetRefusalReason("ended", "alice"), "call_ended");
   EXPECT_TRUE(Join("alice", 0).IsInCall());
   EXPECT_TRUE(Join("bob", 1).IsInCall());
+}
+
+TEST_F(SettingsRestoreTest, MuteBeforeTheCopiesAreWrittenBackKeepsAReadmission) {
+  RequestJson("POST", "/v1/calls/call/participants/alice/remove");
+  SaveBackup();
+  RequestJson("POST", "/v1/calls/call/participants/alice/readmit");
+  RestoreBackup(/*disk_latency=*/1s);
+  const HttpRequest mute{"POST", "/v1/calls/call/participants/bob/mute",
+                         "Bearer " + cluster_.GetEndpoints().keys.api_key};
+  for (int attempt_count = 0; SendRequest(mute).status != 200; ++attempt_count) ASSERT_LT(attempt_count, 10);
+  world_.RunFor(15s);
+  EXPECT_TRUE(Join("alice", 0).IsInCall());
+}
+
+TEST_F(SettingsRestoreTest, KeepsRemovalThatThePreviousReleaseStored) {
+  SaveBackup();
+  RemoveWithoutChangeTime("alice");
+  RestoreBackup();
+  EXPECT_EQ(GetRefusalReason("call", "alice"), "removed");
+}
+
+TEST_F(SettingsRestoreTest, KeepsRemovalThatThePreviousReleaseAddedDuringAnUpgrade) {
+  SaveBackup();
+  RequestJson("POST", "/v1/calls/call/participants/bob/remove");
+  RemoveWithoutChangeTime("alice");
+  RestoreBackup();
+  EXPECT_EQ(GetRefusalReason("call", "alice"), "removed");
+}
+
+TEST_F(SettingsRestoreTest, KeepsRemovalThatHasTheChangeTimeOfTheBackup) {
+  RequestJson("POST", "/v1/calls/call/participants/bob/remove");
+  SaveBackup();
+  RemoveWithoutChangeTime("alice");
+  RestoreBackup();
+  const MetadataEntry entry = world_.GetMetadataService().ReadRange({"call-settings/call"}).at(0);
+  ExpectKnownIssue("OP-35",
+                   SettingsFormat::Decode(entry.value, entry.key)->removed_identities.contains("alice"));
 }
 
 }  // namespace

@@ -47,6 +47,11 @@ class SipRestoreTest : public ApiTest {
     for (int index = 0; index < kNodeCount; ++index) ASSERT_TRUE(cluster_.RestartNode(index, disk));
     world_.RunFor(6s);
   }
+  void ReplaceDisk(int node_index) {
+    cluster_.KillNode(node_index);
+    ASSERT_TRUE(cluster_.RestartNode(node_index, EventDisk::kEmpty));
+    world_.RunFor(4s);
+  }
   void ExpectVideoInAllRooms() {
     for (ScriptedRoom& room : rooms_) room.frames.clear();
     world_.RunFor(1s);
@@ -136,6 +141,33 @@ TEST_F(SipRestoreTest, KeepsChangesOfPinsIfAllNodesCrashRightAfterTheResponse) {
   RestoreBackup();
   ExpectAdmission(revoked_pin, "revoked", false);
   ExpectAdmission(issued_pin, "issued", true);
+}
+
+TEST_F(SipRestoreTest, KeepsChangesOfPinsThroughADecommissionOfEachNode) {
+  const std::string revoked_pin = IssuePin("revoked");
+  SaveBackup();
+  const std::string issued_pin = IssuePin("issued");
+  RequestJson("DELETE", "/v1/sip/pins/" + revoked_pin);
+  for (int index = 0; index < kNodeCount; ++index) {
+    api_node_index_ = (index + 1) % kNodeCount;
+    RequestJson("POST", fmt::format("/v1/nodes/{}/decommission", index));
+    world_.RunFor(4s);
+    EXPECT_EQ(RequestJson("GET", "/v1/nodes").at("nodes").at(index).at("state"), "decommissioned");
+    ReplaceDisk(index);
+  }
+  RestoreBackup();
+  ExpectAdmission(revoked_pin, "revoked", false);
+  ExpectAdmission(issued_pin, "issued", true);
+}
+
+TEST_F(SipRestoreTest, KeepsRevocationThroughAFailureOfEachDisk) {
+  const std::string pin = IssuePin("call");
+  SaveBackup();
+  const std::string pin_key = world_.GetMetadataService().ReadRange({"/ronde/sip-pins/", true}).at(0).key;
+  RequestJson("DELETE", "/v1/sip/pins/" + pin);
+  for (int index = 0; index < kNodeCount; ++index) ReplaceDisk(index);
+  RestoreBackup();
+  ExpectKnownIssue("OP-32", world_.GetMetadataService().ReadRange({pin_key}).empty());
 }
 
 TEST_F(SipRestoreTest, RevocationThatNoDiskHasIsNotConfirmed) {

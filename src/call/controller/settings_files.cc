@@ -5,6 +5,7 @@
 #include "base/hash.h"
 #include "base/record_format.h"
 #include "call/controller/settings_cache.h"
+#include "cluster/membership/membership_keys.h"
 
 namespace ronde {
 namespace {
@@ -15,6 +16,15 @@ constexpr std::string_view kExtension = ".settings";
 constexpr size_t kMaxFileSize = 2 << 20;
 constexpr TimeDelta kRetryDelay = 3s;
 
+// A change by release 0.2.0 keeps `change_time`. After a restore, the backup's settings have a higher
+// `version`.
+bool IsNewer(const CallSettings& settings, const CallSettings& previous) {
+  if (settings.change_time != previous.change_time) return settings.change_time > previous.change_time;
+  const auto get_generation = [](Epoch version) { return GetGeneration(Incarnation{ToInteger(version)}); };
+  return settings.version > previous.version &&
+         get_generation(settings.version) == get_generation(previous.version);
+}
+
 }  // namespace
 
 SettingsFiles::SettingsFiles(Scheduler& scheduler, Disk& disk)
@@ -24,7 +34,7 @@ void SettingsFiles::AddCopy(const CallId& call_id, const CallSettings& settings)
   if (!settings.change_time) return;
   const Key key{call_id, settings.change_generation};
   Entry& entry = entries_[key];
-  if (settings.change_time <= entry.settings.change_time) return;
+  if (!IsNewer(settings, entry.settings)) return;
   entry.settings = settings;
   unwritten_keys_.insert(key);
   if (resume_writer_) std::exchange(resume_writer_, nullptr)(true);
@@ -50,13 +60,21 @@ std::vector<CallId> SettingsFiles::ListCallsBefore(uint32_t generation) const {
   return call_ids;
 }
 
+std::vector<CallSettings> SettingsFiles::ListCopies(const CallId& call_id, uint32_t generation,
+                                                    WallTime now) const {
+  std::vector<CallSettings> copies;
+  const auto end = entries_.lower_bound({call_id, generation});
+  for (auto entry = entries_.lower_bound({call_id, 0}); entry != end; ++entry) {
+    if (entry->second.settings.expiry_time > now) copies.push_back(entry->second.settings);
+  }
+  return copies;
+}
+
 bool SettingsFiles::MergeCopies(const CallId& call_id, uint32_t generation, WallTime now,
                                 CallSettings& settings) const {
   bool has_changed = false;
-  const auto end = entries_.lower_bound({call_id, generation});
-  for (auto entry = entries_.lower_bound({call_id, 0}); entry != end; ++entry) {
-    if (entry->second.settings.expiry_time > now) has_changed |= settings.MergeCopy(entry->second.settings);
-  }
+  for (const CallSettings& copy : ListCopies(call_id, generation, now))
+    has_changed |= settings.MergeCopy(copy);
   return has_changed;
 }
 
@@ -85,7 +103,7 @@ Task<Status> SettingsFiles::LoadFiles() {
     const Result<SettingsCopy> copy = CopyFormat::Decode(AsText(encoded), file.name);
     if (!copy) continue;
     Entry& entry = entries_[{copy->call_id, copy->settings.change_generation}];
-    if (copy->settings.change_time > entry.settings.change_time) {
+    if (IsNewer(copy->settings, entry.settings)) {
       entry.settings = copy->settings;
       RemoveFile(std::exchange(entry.file_name, file.name));
     } else if (entry.file_name.empty()) {

@@ -25,7 +25,9 @@ class SettingsFiles {
   void RemoveExpiredCopies(WallTime now);
   // Returns the calls with a copy from before `generation`, the most recently changed first.
   std::vector<CallId> ListCallsBefore(uint32_t generation) const;
-  // Merges the call's unexpired copies from before `generation`. Returns true if `settings` has changed.
+  // Returns the call's unexpired copies from before `generation`, the oldest first.
+  std::vector<CallSettings> ListCopies(const CallId& call_id, uint32_t generation, WallTime now) const;
+  // Merges those copies. Returns true if `settings` has changed.
   bool MergeCopies(const CallId& call_id, uint32_t generation, WallTime now, CallSettings& settings) const;
 
  private:

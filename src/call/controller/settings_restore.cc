@@ -18,7 +18,7 @@ Task<bool> RestoreCall(const ControllerContext& context, SettingsStore& store, C
                        uint32_t generation) {
   const auto is_current = std::make_shared<bool>(false);
   Channel<Result<CallSettings>> updates;
-  store.UpdateSettings(
+  store.EnqueueUpdate(
       call_id,
       [&context, call_id, generation, is_current](CallSettings& settings) -> Status {
         *is_current = !context.settings_files->MergeCopies(call_id, generation,

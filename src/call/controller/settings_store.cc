@@ -42,6 +42,7 @@ Error MakeUnavailableError(const Error& cause) {
 SettingsStore::SettingsStore(const ControllerContext& context, MetadataStore& store)
     : context_(context),
       store_(store),
+      collector_(context, store),
       sweep_timer_(context.scheduler, [this] { ReadSweepPage(); }),
       membership_observer_(
           context.membership.AddObserver({[this](const NodeRecord&) { HandleMembershipChange(); },
@@ -56,17 +57,31 @@ Result<CallSettings> SettingsStore::DecodeSettings(const std::vector<MetadataEnt
   if (!settings) return settings;
   if (settings->expiry_time <= context_.scheduler.GetWallTime()) return CallSettings();
   settings->version = context_.membership.MakeEpoch(entries.front().revision);
+  // Release 0.2.0 stores no time. The revision orders its changes, and precedes every real time.
+  if (!settings->change_time) settings->change_time = WallTime(TimeDelta(entries.front().revision));
   return settings;
 }
 
 void SettingsStore::ReadSettings(const CallId& call_id, Callback callback) {
+  collector_.CollectCopies(
+      call_id, [this, call_id, callback = std::move(callback)](Result<SettingsCollector::Copies> copies) {
+        if (!copies) return callback(copies.GetError());
+        ReadAndMergeSettings(call_id, *std::move(copies), callback);
+      });
+}
+
+void SettingsStore::ReadAndMergeSettings(const CallId& call_id, SettingsCollector::Copies copies,
+                                         Callback callback) {
   store_.ExecuteTransaction(
       {.reads = {{.key = GetSettingsKey(call_id)}}},
-      guard_.Bind([this, call_id, callback = std::move(callback)](const Result<MetadataResponse>& response) {
+      guard_.Bind([this, call_id, copies = std::move(copies),
+                   callback = std::move(callback)](const Result<MetadataResponse>& response) {
         if (!response) return callback(MakeUnavailableError(response.GetError()));
         Result<CallSettings> settings = DecodeSettings(response->reads.at(0));
-        // After a restore, this node's copies apply before they are written back.
-        if (settings && context_.settings_files != nullptr)
+        if (!settings) return callback(std::move(settings));
+        // After a restore, the copies apply before they are written back.
+        for (const CallSettings& copy : copies) settings->MergeCopy(copy);
+        if (context_.settings_files != nullptr)
           context_.settings_files->MergeCopies(call_id, GetClusterGeneration(context_),
                                                context_.scheduler.GetWallTime(), *settings);
         callback(std::move(settings));
@@ -74,8 +89,19 @@ void SettingsStore::ReadSettings(const CallId& call_id, Callback callback) {
 }
 
 void SettingsStore::UpdateSettings(const CallId& call_id, Mutation mutation, Callback callback) {
+  collector_.CollectCopies(call_id,
+                           [this, call_id, mutation = std::move(mutation),
+                            callback = std::move(callback)](Result<SettingsCollector::Copies> copies) {
+                             if (!copies) return callback(copies.GetError());
+                             EnqueueUpdate(call_id, mutation, callback, *std::move(copies));
+                           });
+}
+
+void SettingsStore::EnqueueUpdate(const CallId& call_id, Mutation mutation, Callback callback,
+                                  SettingsCollector::Copies copies) {
   std::deque<Update>& updates = updates_[call_id];
-  updates.push_back({std::move(mutation), std::move(callback), context_.scheduler.GetNow() + kUpdateTimeout});
+  updates.push_back({std::move(mutation), std::move(callback), context_.scheduler.GetNow() + kUpdateTimeout,
+                     std::move(copies)});
   if (updates.size() == 1) StartAttempt(call_id);
 }
 
@@ -96,10 +122,13 @@ void SettingsStore::WriteUpdates(const CallId& call_id, size_t update_count,
   if (!settings) return FinishAttempt(call_id, outcomes, settings);
   for (size_t index = 0; index < update_count; ++index) {
     CallSettings changed = *settings;
-    outcomes[index] = updates_.at(call_id)[index].mutation(changed);
+    const Update& update = updates_.at(call_id)[index];
+    for (const CallSettings& copy : update.copies) changed.MergeCopy(copy);
+    const std::optional<WallTime> previous_change_time = changed.change_time;
+    outcomes[index] = update.mutation(changed);
     if (!outcomes[index]) continue;
     // A restored copy keeps its time, so that a later copy can still replace it.
-    if (changed.change_time == settings->change_time)
+    if (changed.change_time == previous_change_time)
       changed.MarkChanged(GetClusterGeneration(context_), context_.scheduler.GetWallTime());
     *settings = std::move(changed);
   }

@@ -8,6 +8,7 @@
 #include "base/io/timer.h"
 #include "base/record_format.h"
 #include "call/controller/controller_context.h"
+#include "call/controller/settings_collector.h"
 #include "call/protocol/call_settings.h"
 
 namespace ronde {
@@ -40,6 +41,9 @@ class SettingsStore {
   // Applies `mutation` by compare-and-swap, and retries for 2 s. Concurrent updates of a call share a write,
   // so the result can include later ones.
   void UpdateSettings(const CallId& call_id, Mutation mutation, Callback callback);
+  // Likewise, but merges only `copies` before `mutation`, and asks no node for those from before a restore.
+  void EnqueueUpdate(const CallId& call_id, Mutation mutation, Callback callback,
+                     SettingsCollector::Copies copies = {});
   void ListCreatedCalls(const CallId& start_after, int limit,
                         std::function<void(Result<std::vector<CallId>>)> callback);
   void ListPendingChanges(const CallId& start_after,
@@ -56,6 +60,7 @@ class SettingsStore {
     Mutation mutation;
     Callback callback;
     Timestamp deadline;
+    SettingsCollector::Copies copies;
   };
 
   struct Sweep {
@@ -68,6 +73,7 @@ class SettingsStore {
   };
 
   Result<CallSettings> DecodeSettings(const std::vector<MetadataEntry>& entries) const;
+  void ReadAndMergeSettings(const CallId& call_id, SettingsCollector::Copies copies, Callback callback);
   void StartAttempt(const CallId& call_id);
   void WriteUpdates(const CallId& call_id, size_t update_count, const std::vector<MetadataEntry>& entries);
   // `outcomes` has the result of the mutation of each of the call's first updates.
@@ -85,6 +91,7 @@ class SettingsStore {
 
   const ControllerContext& context_;
   MetadataStore& store_;
+  SettingsCollector collector_;
   // In order of arrival. Each of these calls has one attempt running or scheduled.
   std::map<CallId, std::deque<Update>> updates_;
   std::string last_swept_key_;

@@ -41,6 +41,8 @@ MembershipAgent::~MembershipAgent() = default;
 
 void MembershipAgent::HandleRegistration(Incarnation incarnation) {
   config_.self.identity.incarnation = incarnation;
+  generation_fence_.emplace(metadata_store_, GetGeneration(incarnation),
+                            registration_.GetGenerationRevision());
   state_ = State::kAwaitingView;
   HandleDirectoryUpdate();
 }
@@ -56,7 +58,7 @@ void MembershipAgent::StartLease() {
   state_ = State::kRegistered;
   directory_.PinNode(config_.self.identity);
   messenger_attachment_ = messenger_.AttachMembership(*this);
-  metadata_access_.emplace(scheduler_, messenger_, *this, metadata_store_, config_.monitor_addresses,
+  metadata_access_.emplace(scheduler_, messenger_, *this, *generation_fence_, config_.monitor_addresses,
                            counters_);
   monitor_client_.emplace(
       config_.self.identity, config_.monitor_addresses, scheduler_, messenger_,
@@ -74,17 +76,17 @@ void MembershipAgent::StartLease() {
 
 // A new incarnation has not seen the revocations that made its view small.
 void MembershipAgent::CountFailedNodes() {
-  metadata_store_.ExecuteTransaction({.reads = {{.key = std::string(kKnownNodePrefix),
-                                                 .is_prefix = true,
-                                                 .limit = 10 * kMaxRetainedClusterSize}}},
-                                     guard_.Bind([this](const Result<MetadataResponse>& response) {
-                                       if (!response || !outage_lease_) return;
-                                       outage_lease_->RecordEarlierViewSize(std::ranges::count_if(
-                                           response->reads.at(0), [](const MetadataEntry& entry) {
-                                             const Result<KnownNode> node = DecodeKnownNode(entry);
-                                             return node && node->exit == NodeExit::kNone;
-                                           }));
-                                     }));
+  generation_fence_->ExecuteTransaction({.reads = {{.key = std::string(kKnownNodePrefix),
+                                                    .is_prefix = true,
+                                                    .limit = 10 * kMaxRetainedClusterSize}}},
+                                        guard_.Bind([this](const Result<MetadataResponse>& response) {
+                                          if (!response || !outage_lease_) return;
+                                          outage_lease_->RecordEarlierViewSize(std::ranges::count_if(
+                                              response->reads.at(0), [](const MetadataEntry& entry) {
+                                                const Result<KnownNode> node = DecodeKnownNode(entry);
+                                                return node && node->exit == NodeExit::kNone;
+                                              }));
+                                        }));
 }
 
 void MembershipAgent::Deregister(NodeExit exit) {
@@ -97,7 +99,7 @@ void MembershipAgent::Deregister(NodeExit exit) {
   transaction.writes.push_back(MakeKnownNodeWrite({config_.self, exit}));
   if (exit == NodeExit::kDecommissioned)
     transaction.writes.push_back(MakeDrainWrite({self, DrainState::kDecommissioned}));
-  metadata_store_.ExecuteTransaction(
+  generation_fence_->ExecuteTransaction(
       std::move(transaction), guard_.Bind([this](const Result<MetadataResponse>&) { HandleRevocation(); }));
 }
 

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "cluster/membership/generation_fence.h"
 #include "cluster/membership/known_node.h"
 #include "cluster/membership/membership.h"
 #include "cluster/membership/messenger.h"
@@ -89,7 +90,8 @@ class MembershipAgent : public Membership {
   NodeDirectory directory_;
   ViewFollower view_follower_;
   Registration messenger_attachment_;
-  std::optional<MetadataAccess> metadata_access_;  // Set once the node is registered.
+  std::optional<GenerationFence> generation_fence_;  // Set once the node is registered.
+  std::optional<MetadataAccess> metadata_access_;    // Likewise.
   // Both are set once the node is registered. The second is reset when the lease is lost for good.
   std::optional<MonitorClient> monitor_client_;
   std::optional<OutageLease> outage_lease_;

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/membership/generation_fence.h"
 #include "cluster/membership/known_node.h"
 #include "cluster/membership/membership_keys.h"
 
@@ -133,6 +134,8 @@ void NodeRegistration::StartWrite(uint32_t cluster_generation, const MetadataRes
                        {GetDetachmentKey(node_id)},
                        MakeKnownNodeWrite(known)},
             .reads = {{generation_key}, {GetNodeKey(node_id)}}};
+  if (cluster_generation > 0)
+    write_.writes.push_back({GenerationFence::GetMarkerKey(cluster_generation), ""});
   SendWrite();
 }
 

@@ -21,6 +21,8 @@ class NodeRegistration {
   void Cancel();
   // The cause of the last failed attempt, or empty.
   const std::string& GetProblem() const { return problem_; }
+  // Of `kClusterGenerationKey` at the registration.
+  Revision GetGenerationRevision() const { return write_.conditions.at(0).revision; }
 
  private:
   // A node that reaches the metadata store but not the monitors would be listed as live without a lease, and

@@ -1,6 +1,10 @@
 #include "gateway/sip/pin_change_log.h"
 
+#include <fmt/format.h>
+
+#include <deque>
 #include <ranges>
+#include <set>
 
 #include "cluster/membership/membership_keys.h"
 #include "cluster/membership/rendezvous_hash.h"
@@ -16,18 +20,24 @@ constexpr TimeDelta kSyncTimeout = 1s;
 constexpr uint64_t kMaxLogSize = 64 << 20;
 constexpr TimeDelta kLoadPollInterval = 10ms;
 constexpr TimeDelta kRetryDelay = 1s;
+constexpr const char* kExtension = ".pins";
+constexpr size_t kEvacuationBatchSize = 500;
+// An evacuation fails after this many successive batches without progress.
+constexpr int kMaxFailedBatchCount = 30;
+
+}  // namespace
 
 // Also the record in the log. The response means that it is synced.
-struct PinChangeCopy {
+struct PinChangeLog::Copy {
   static constexpr MessageType kType{"room.pin_change", Lane::kControl};
   using Response = std::monostate;
 
   PinChange change;
   uint32_t cluster_generation = 0;  // Later generations repeat the change.
-  RONDE_SERIALIZE(change, cluster_generation)
+  // An evacuation keeps it, so that no issue outlasts its revocation.
+  WallTime expiry_time;
+  RONDE_SERIALIZE(change, cluster_generation, expiry_time)
 };
-
-}  // namespace
 
 PinChangeLog::PinChangeLog(Scheduler& scheduler, Messenger& messenger, Membership& membership,
                            MetadataStore& metadata_store, Disk& disk)
@@ -35,29 +45,39 @@ PinChangeLog::PinChangeLog(Scheduler& scheduler, Messenger& messenger, Membershi
       messenger_(messenger),
       membership_(membership),
       metadata_store_(metadata_store),
+      disk_(disk),
       cluster_generation_(GetGeneration(membership.GetSelf().identity.incarnation)),
       tasks_(scheduler),
-      log_(scheduler, disk, ".pins", kMaxLogSize, std::bind_front(&PinChangeLog::LoadRecord, this)),
-      copy_handler_(messenger.RegisterRequestHandler<PinChangeCopy>(
-          [this](const MessageSender&, const PinChangeCopy& copy, const auto& responder) {
-            log_.AppendRecord(Serialize(copy),
-                              std::min(copy.change.expiry_time, scheduler_.GetWallTime() + kMaxBackupAge),
-                              [responder] { responder(kOk); });
+      log_(scheduler, disk, kExtension, kMaxLogSize, std::bind_front(&PinChangeLog::LoadRecord, this)),
+      copy_handler_(messenger.RegisterRequestHandler<Copy>(
+          [this](const MessageSender&, const Copy& copy, const auto& responder) {
+            log_.AppendRecord(Serialize(copy), copy.expiry_time, [responder] { responder(kOk); });
           })) {}
 
 void PinChangeLog::AddChange(const PinChange& change, std::function<void(Status)> callback) {
-  tasks_.AddTask(SyncChange(change), std::move(callback));
+  const Copy copy{change, change.is_applied ? cluster_generation_ : 0,
+                  std::min(change.expiry_time, scheduler_.GetWallTime() + kMaxBackupAge)};
+  tasks_.AddTask(SyncCopy(copy, /*may_use_own_disk=*/true), [callback =
+                                                                 std::move(callback)](size_t synced_count) {
+    if (synced_count > 0) return callback(kOk);
+    callback(Error{ErrorCode::kUnavailable,
+                   "the change is stored, but no node has logged it for a restore, so repeat the request"});
+  });
 }
 
-Task<Status> PinChangeLog::SyncChange(PinChange change) {
-  const PinChangeCopy copy{change, change.is_applied ? cluster_generation_ : 0};
+void PinChangeLog::EvacuateLog(std::function<void(Status)> callback) {
+  tasks_.AddTask(SyncLoggedCopies(), std::move(callback));
+}
+
+Task<size_t> PinChangeLog::SyncCopy(Copy copy, bool may_use_own_disk) {
   const auto nodes =
-      RankNodesByHash(membership_.GetSchedulableNodes(), change.transaction.writes.front().key);
+      RankNodesByHash(membership_.GetSchedulableNodes(), copy.change.transaction.writes.front().key);
   std::vector<NodeId> node_ids;
   for (const NodeRecord* node : nodes | std::views::take(2 * kCopyCount - 1))
     node_ids.push_back(node->identity.id);
   // During an upgrade from 0.2.0, this node can be the only one with a log.
-  if (const NodeId self_id = membership_.GetSelf().identity.id; std::ranges::count(node_ids, self_id) == 0)
+  if (const NodeId self_id = membership_.GetSelf().identity.id;
+      may_use_own_disk && std::ranges::count(node_ids, self_id) == 0)
     node_ids.push_back(self_id);
   Channel<Status> responses;
   size_t sent_count = 0;
@@ -69,13 +89,45 @@ Task<Status> PinChangeLog::SyncChange(PinChange change) {
     const Status status = co_await responses.Receive();
     ++(status ? synced_count : failure_count);
   }
-  if (synced_count > 0) co_return kOk;
-  co_return Error{ErrorCode::kUnavailable,
-                  "the change is stored, but no node has logged it for a restore, so repeat the request"};
+  co_return synced_count;
+}
+
+// An unreadable file counts as a failed disk: its changes keep their other two copies.
+Task<Status> PinChangeLog::SyncLoggedCopies() {
+  std::deque<Copy> copies;
+  {
+    std::set<std::string> records;
+    const ExpiringLog reader(scheduler_, disk_, kExtension, UINT64_MAX, [&](ByteView record) {
+      Result<Copy> copy = Deserialize<Copy>(record);
+      if (copy && records.emplace(AsText(record)).second) copies.push_back(*std::move(copy));
+    });
+    // The receivers repeat a change of an earlier generation only at their next registration.
+    while (reader.IsLoading() || is_repeating_) co_await SleepFor(scheduler_, kLoadPollInterval);
+  }
+  for (int failed_batch_count = 0; !copies.empty();) {
+    const size_t previous_count = copies.size();
+    std::deque<Task<size_t>> syncs;
+    for (const Copy& copy : copies | std::views::take(kEvacuationBatchSize))
+      syncs.push_back(SyncCopy(copy, /*may_use_own_disk=*/false));
+    for (Task<size_t>& sync : syncs) {
+      const size_t synced_count = co_await sync;
+      if (synced_count < kCopyCount || !membership_.IsUnschedulable(membership_.GetSelf().identity.id))
+        copies.push_back(copies.front());
+      copies.pop_front();
+    }
+    failed_batch_count = copies.size() < previous_count ? 0 : failed_batch_count + 1;
+    if (failed_batch_count == kMaxFailedBatchCount) {
+      co_return Error{
+          ErrorCode::kUnavailable,
+          fmt::format("too few nodes have synced the log of short PINs; change_count={}", copies.size())};
+    }
+    if (failed_batch_count > 0) co_await SleepFor(scheduler_, kRetryDelay);
+  }
+  co_return kOk;
 }
 
 void PinChangeLog::LoadRecord(ByteView record) {
-  Result<PinChangeCopy> copy = Deserialize<PinChangeCopy>(record);
+  Result<Copy> copy = Deserialize<Copy>(record);
   if (!copy || copy->cluster_generation >= cluster_generation_) return;
   pending_transactions_.push_back(std::move(copy->change.transaction));
   if (!std::exchange(is_repeating_, true)) tasks_.AddTask(RepeatChanges());

@@ -17,9 +17,15 @@ class PinChangeLog {
 
   // `callback` runs once three nodes have synced the change, or else within 2 s. It fails if none has.
   void AddChange(const PinChange& change, std::function<void(Status)> callback);
+  // Copies the log of this node, which must be unschedulable, to three others.
+  void EvacuateLog(std::function<void(Status)> callback);
 
  private:
-  Task<Status> SyncChange(PinChange change);
+  struct Copy;
+
+  // Returns the number of nodes that have synced `copy`.
+  Task<size_t> SyncCopy(Copy copy, bool may_use_own_disk);
+  Task<Status> SyncLoggedCopies();
   void LoadRecord(ByteView record);
   Task<bool> RepeatChanges();
 
@@ -27,6 +33,7 @@ class PinChangeLog {
   Messenger& messenger_;
   Membership& membership_;
   MetadataStore& metadata_store_;
+  Disk& disk_;
   const uint32_t cluster_generation_;
   // The last is the newest, and so the likeliest to be missing from the backup.
   std::vector<MetadataTransaction> pending_transactions_;

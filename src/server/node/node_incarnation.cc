@@ -121,7 +121,7 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeyRings
       call_routes_({cluster_clock, messenger, membership, environment.counters},
                    controller_service_.GetSettingsStore(), cluster_survey_, recording_service_),
       drain_(
-          edge_, rendition_host_, recording_service_, membership.GetMetadataStore(),
+          edge_, rendition_host_, recording_service_, pin_changes_, membership.GetMetadataStore(),
           [this] { return rooms_ ? rooms_->MoveRooms() : 0; },
           [this] {
             if (rooms_) rooms_->HangUpRooms();
