@@ -366,6 +366,21 @@ TEST_F(RecordedMeetingTest, LastRequestOfParticipantDecides) {
   }
 }
 
+TEST_F(RecordedMeetingTest, ReloadAfterEarlierLossContinuesMeetingUnderSuccessor) {
+  ScriptedParticipant& alice = Join("alice", edge_index_);
+  ScriptedParticipant& guest = Join("guest", edge_index_);
+  StartRecording();
+  world_.RunFor(3s);
+  guest.CloseConnection();
+  world_.RunFor(8s);
+  Leave(alice, 1s);
+  cluster_.KillNode(controller_index_);
+  world_.RunFor(4s);
+  const ScriptedParticipant& reloaded = Join("alice", edge_index_);
+  world_.RunFor(3s);
+  EXPECT_TRUE(IsToldOfRecording(reloaded));
+}
+
 TEST_F(RecordedMeetingTest, DeadlineOfOutdatedPendingStopDoesNotApplyToLaterLoss) {
   ScriptedParticipant& alice = Join("alice", edge_index_);
   const std::string path = StartRecording();
@@ -386,17 +401,19 @@ TEST_F(RecordedMeetingTest, DeadlineOfOutdatedPendingStopDoesNotApplyToLaterLoss
 TEST_F(RecordedMeetingTest, LossInEarlierMeetingDoesNotDelayStop) {
   for (const bool is_ended : {true, false}) {
     ScriptedParticipant& guest = Join("guest", edge_index_);
-    if (is_ended) Join("alice", edge_index_);
+    ScriptedParticipant* alice = is_ended ? &Join("alice", edge_index_) : nullptr;
     StartRecording();
     world_.RunFor(3s);
     guest.CloseConnection();
     world_.RunFor(7s);
     if (is_ended) {
+      Leave(*alice);
       RequestJson("POST", "/v1/calls/call/end");
       RequestJson("POST", "/v1/calls", R"({"call_id": "call"})");
     }
     world_.RunFor(3s);
     const std::string path = StartRecording();
+    world_.RunFor(1s);
     ScriptedParticipant& bob = Join("bob", edge_index_);
     world_.RunFor(3s);
     Leave(bob, 12s);
@@ -411,9 +428,9 @@ TEST_F(RecordedMeetingTest, RestartOfControllerInGracePeriodDoesNotExtendMeeting
   alice.CloseConnection();
   world_.RunFor(3500ms);
   cluster_.DrainNode(controller_index_);
-  world_.RunFor(3s);
+  world_.RunFor(2s);
   ASSERT_TRUE(cluster_.RestartNode(controller_index_, EventDisk::kKept));
-  world_.RunFor(7s);
+  world_.RunFor(8s);
   const ScriptedParticipant& stranger = Join("stranger", edge_index_);
   world_.RunFor(3s);
   EXPECT_FALSE(IsToldOfRecording(stranger));
@@ -438,6 +455,9 @@ class UnreportedLossTest : public RecordedMeetingTest {
 };
 
 TEST_F(UnreportedLossTest, StartBeforeLossDoesNotRecordNextMeeting) {
+  // The call's state lists only publishers.
+  alice_.has_sources = false;
+  alice_.Connect(edge_index_);
   FailController(3s);
   InsertRecording();
   world_.RunFor(6s);

@@ -45,7 +45,8 @@ void MeetingBinding::BindMeeting(WallTime armed_time, const MeetingTracker& trac
   missed_video_time_ = interval->departed_video_time;
 }
 
-void MeetingBinding::Update(const RecordingRecord* record, MeetingTracker& tracker) {
+void MeetingBinding::Update(const RecordingRecord* record, std::optional<WallTime> noted_max_join_time,
+                            MeetingTracker& tracker) {
   const std::optional<WallTime> armed_time = record != nullptr ? FindArmedTime(*record) : std::nullopt;
   is_armed_ = false;
   if (armed_time) {
@@ -75,6 +76,9 @@ void MeetingBinding::Update(const RecordingRecord* record, MeetingTracker& track
     pending_stop_ = record->pending_stop;
     max_join_time_ = pending_stop_->empty_time +
                      (pending_stop_->reason == StopReason::kParticipantsLeft ? kRejoinTimeout : 0s);
+    // The pending stop does not say whether the last participant left after another was lost.
+    if (noted_max_join_time && *noted_max_join_time <= pending_stop_->empty_time + kRejoinTimeout)
+      max_join_time_ = std::max(max_join_time_, *noted_max_join_time);
   }
   // A participant's start is bound at once, and can be stored after the last leave.
   if (!is_in_progress_ && !pending_stop_ && record != nullptr && record->meeting_time == record->start_time &&

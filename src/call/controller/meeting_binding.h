@@ -17,8 +17,10 @@ class MeetingBinding {
  public:
   // An earlier controller was recording the current meeting.
   void AdoptMeeting(const MeetingTracker& tracker);
-  // `record` is null while it is unknown. Call it after each change of an input.
-  void Update(const RecordingRecord* record, MeetingTracker& tracker);
+  // `record` is null while it is unknown. Call it after each change of an input. `noted_max_join_time` is
+  // that of a loss which an earlier controller has seen.
+  void Update(const RecordingRecord* record, std::optional<WallTime> noted_max_join_time,
+              MeetingTracker& tracker);
 
   // True if the record has no pending stop, and only the time of its last segment can tell when its meeting
   // was last in progress.

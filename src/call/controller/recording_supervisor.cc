@@ -290,7 +290,10 @@ void RecordingSupervisor::UpdateMeeting() {
     for (const MeetingNote& note : ListNotes())
       meeting_.AddEarlierMeeting(note.GetFirstTime(), note.last_occupied_time);
   }
-  binding_.Update(record_ ? &*record_ : nullptr, meeting_);
+  const std::optional<WallTime> noted_max_join_time =
+      record_ && record_->pending_stop ? FindNotedMaxJoinTime(record_->pending_stop->empty_time)
+                                       : std::nullopt;
+  binding_.Update(record_ ? &*record_ : nullptr, noted_max_join_time, meeting_);
   if (!video_start_time_) video_start_time_ = binding_.GetMissedVideoTime();
   if (was_in_progress && !binding_.IsInProgress()) next_pending_stop_time_ = now + kPendingStopDelay;
   if (IsSuspended()) {
@@ -333,7 +336,8 @@ void RecordingSupervisor::UpdateLossNote() {
   // The controller can move while the roster still lists the lost participants.
   const std::optional<WallTime> max_join_time =
       binding_.IsInProgress() ? meeting_.FindMaxJoinTimeAfterLosses() : binding_.FindObservedMaxJoinTime();
-  if (!max_join_time || !record_ || record_->pending_stop || FindArmedTime(*record_) ||
+  if (!max_join_time || !record_ || FindArmedTime(*record_) ||
+      (record_->pending_stop && *max_join_time <= record_->pending_stop->empty_time) ||
       (binding_.GetPendingStop() && binding_.GetPendingStop()->reason != StopReason::kParticipantsLost))
     return loss_note_.WithdrawNote();
   // With these times, a holder of release 0.2.0 changes no record.
