@@ -129,36 +129,21 @@ void RespondWithMp4(WorkerPool& worker_pool, std::function<Result<Bytes>()> crea
        .on_complete = [response, responder = std::move(responder)] { responder(std::move(*response)); }});
 }
 
-// Late audio can still change the last files of a live recording. After the stop they are released in real
-// time, since Chromium skips files and stalls if it gets over three at once.
-TimeDelta GetWithheldDuration(const RecordingSummary& summary, WallTime now) {
-  return kMaxAudioLateness - std::chrono::abs(now - summary.stop_time.value_or(now));
-}
-
 Task<Result<Playlist>> ReadPlaylist(RecordingService& service, Scheduler& scheduler, PlaylistKind kind,
                                     ApiRequest request) {
   const Result<UnreachableSegments> unreachable = ParseTimelineRequest(request);
   if (!unreachable) co_return unreachable.GetError();
   const bool is_link = request.path_parameters.contains("token");
-  const Timestamp deadline = scheduler.GetNow() + kLivePlaylistTimeout;
+  const Timestamp deadline = scheduler.GetNow() + (is_link ? kLivePlaylistTimeout : 0s);
   while (true) {
     Channel<Result<RecordingTimeline>> reads;
     service.GetTimelineEntries(request.path_parameters.at("id"), *unreachable, reads.CreateCallback());
     const Result<RecordingTimeline> timeline = co_await reads.Receive();
     if (!timeline) co_return timeline.GetError();
     Playlist playlist = CreatePlaylist(*timeline, kind);
-    // FFmpeg gives up on an empty playlist, so a recording that has a file waits until one is listed.
-    const size_t min_file_count =
-        is_link ? kMinLiveFileCount : std::min<size_t>(CountMediaFiles(playlist), 1);
-    const bool is_delayed = kind == PlaylistKind::kLive && (is_link || !playlist.has_ended);
-    const size_t file_count = CountMediaFiles(
-        playlist, is_delayed ? GetWithheldDuration(timeline->summary, scheduler.GetWallTime()) : 0us);
-    const bool is_complete = playlist.has_ended && file_count == CountMediaFiles(playlist);
-    if (is_complete || file_count >= min_file_count || scheduler.GetNow() >= deadline) {
-      // After the timeout, files that may still change are better than a player's error.
-      TruncatePlaylist(playlist, std::max(file_count, min_file_count));
+    if (playlist.has_ended || CountMediaFiles(playlist) >= kMinLiveFileCount ||
+        scheduler.GetNow() >= deadline)
       co_return playlist;
-    }
     co_await SleepFor(scheduler, kLivePlaylistPollInterval);
   }
 }

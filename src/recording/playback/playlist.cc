@@ -69,20 +69,19 @@ TimeDelta AppendGap(Playlist& playlist, TimeDelta end_time, TimeDelta& remaining
   return omitted_duration;
 }
 
-// Returns the number of entries that span the last `video_duration`. Gaps do not count, since a writer saves
-// the late audio that its predecessor has missed.
-size_t CountLastEntries(const Playlist& playlist, TimeDelta video_duration) {
-  auto entry = playlist.entries.rbegin();
-  for (; entry != playlist.entries.rend() && video_duration > 0us; ++entry) {
-    if (entry->segment_index) video_duration -= std::max(entry->duration, kMaxRecordedFrameInterval);
+// Returns the last entries, to which the next segment can add late audio. Gaps do not count, since a writer
+// saves what its predecessor has missed.
+std::span<PlaylistEntry> ListLateAudioTargets(Playlist& playlist) {
+  auto entry = playlist.entries.end();
+  for (TimeDelta duration{}; entry != playlist.entries.begin() && duration < kMaxAudioLateness;) {
+    if ((--entry)->segment_index) duration += std::max(entry->duration, kMaxRecordedFrameInterval);
   }
-  return entry - playlist.entries.rbegin();
+  return {entry, playlist.entries.end()};
 }
 
 // A gap stays silent, but its audio track starts up to kSegmentAudioLag before it.
 void AddLateAudioSource(Playlist& playlist, const LateAudioSource& source) {
-  for (PlaylistEntry& entry :
-       std::span(playlist.entries).last(CountLastEntries(playlist, kMaxAudioLateness))) {
+  for (PlaylistEntry& entry : ListLateAudioTargets(playlist)) {
     if (entry.segment_index || entry.audio_predecessor) entry.late_audio_sources.push_back(source);
   }
 }
@@ -170,18 +169,8 @@ Playlist CreatePlaylist(const RecordingTimeline& timeline, PlaylistKind kind) {
   return playlist;
 }
 
-size_t CountMediaFiles(const Playlist& playlist, TimeDelta omitted_duration) {
-  const std::vector<PlaylistEntry>& entries = playlist.entries;
-  size_t entry_count = entries.size() - CountLastEntries(playlist, omitted_duration);
-  while (entry_count < entries.size() && entries[entry_count].is_joined) --entry_count;
-  return std::ranges::count(std::span(entries).first(entry_count), false, &PlaylistEntry::is_joined);
-}
-
-void TruncatePlaylist(Playlist& playlist, size_t file_count) {
-  auto entry = playlist.entries.begin();
-  while (entry != playlist.entries.end() && (entry->is_joined || file_count-- > 0)) ++entry;
-  playlist.has_ended &= entry == playlist.entries.end();
-  playlist.entries.erase(entry, playlist.entries.end());
+size_t CountMediaFiles(const Playlist& playlist) {
+  return std::ranges::count(playlist.entries, false, &PlaylistEntry::is_joined);
 }
 
 std::string FormatPlaylist(const Playlist& playlist) {

@@ -57,10 +57,7 @@ enum class PlaylistKind : uint8_t {
 };
 
 Playlist CreatePlaylist(const RecordingTimeline& timeline, PlaylistKind kind);
-// Omits the files that hold the last `omitted_duration` of video.
-size_t CountMediaFiles(const Playlist& playlist, TimeDelta omitted_duration = {});
-// Keeps the first `file_count` files. A playlist that loses any has not ended.
-void TruncatePlaylist(Playlist& playlist, size_t file_count);
+size_t CountMediaFiles(const Playlist& playlist);
 // Returns an HLS media playlist (RFC 8216) with relative URIs.
 std::string FormatPlaylist(const Playlist& playlist);
 // Returns the URIs in the result of `FormatPlaylist`, that of the initialization segment first.
