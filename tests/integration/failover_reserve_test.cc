@@ -87,10 +87,8 @@ events = [{ at_s = 1, for_s = 23, action = "limit_link", calls = "slow", kind = 
 class FullEncodersTest : public ApiTest {
  protected:
   FullEncodersTest() : ApiTest(/*seed=*/1, /*encoder_slots=*/2) {}
-};
 
-TEST_F(FullEncodersTest, RecordingUsesReserveIfItsPublisherJoinsAnewAfterLossOfAllItsNodes) {
-  const auto find_composite = [this](const CallId& call_id) {
+  int FindComposite(const CallId& call_id) {
     for (int index = 0; index < kNodeCount; ++index) {
       const NodeIncarnation* node = cluster_.FindIncarnation(index);
       if (node && std::ranges::count(node->GetRenditionHost().ListRenditions(), call_id,
@@ -98,33 +96,67 @@ TEST_F(FullEncodersTest, RecordingUsesReserveIfItsPublisherJoinsAnewAfterLossOfA
         return index;
     }
     return -1;
-  };
-  const auto start_recording = [this](const CallId& call_id) {
+  }
+  void StartRecording(const CallId& call_id) {
     RequestJson("POST", "/v1/recordings", fmt::format(R"({{"call_id": "{}"}})", call_id));
     world_.RunFor(2s);
-  };
+  }
+  std::string CreatePinnedToken(int encoder_index) {
+    return CreateJoinToken({.call_id = "call",
+                            .identity = "publisher",
+                            .encoder_node = static_cast<NodeId>(encoder_index),
+                            .expiry_time = client_host_.GetWallTime() + 1h},
+                           cluster_.GetEndpoints().keys.token_key);
+  }
+  void StartRecordingsUntilRefusal() {
+    for (int index = 0;; ++index) {
+      const CallId call_id = fmt::format("other{}", index);
+      Join("publisher", api_node_index_, call_id);
+      StartRecording(call_id);
+      if (FindComposite(call_id) < 0) break;
+    }
+  }
+};
+
+TEST_F(FullEncodersTest, RecordingUsesReserveIfItsPublisherJoinsAnewAfterLossOfAllItsNodes) {
   ScriptedParticipant& publisher = Join("publisher", 0);
   const int failed_index = FindController();
   api_node_index_ = (failed_index + 1) % kNodeCount;
-  publisher.join_token = CreateJoinToken({.call_id = "call",
-                                          .identity = "publisher",
-                                          .encoder_node = static_cast<NodeId>(failed_index),
-                                          .expiry_time = client_host_.GetWallTime() + 1h},
-                                         cluster_.GetEndpoints().keys.token_key);
+  publisher.join_token = CreatePinnedToken(failed_index);
   publisher.Connect(failed_index, /*uses_join_token=*/true);
   world_.RunFor(1s);
-  start_recording("call");
-  ASSERT_EQ(find_composite("call"), failed_index);
-  for (int index = 0;; ++index) {
-    const CallId call_id = fmt::format("other{}", index);
-    Join("publisher", api_node_index_, call_id);
-    start_recording(call_id);
-    if (find_composite(call_id) < 0) break;
-  }
+  StartRecording("call");
+  ASSERT_EQ(FindComposite("call"), failed_index);
+  StartRecordingsUntilRefusal();
   cluster_.KillNode(failed_index);
   world_.RunFor(1s);
   Join("publisher", api_node_index_);
-  EXPECT_TRUE(world_.RunUntil([&] { return find_composite("call") >= 0; }, 2s));
+  EXPECT_TRUE(world_.RunUntil([&] { return FindComposite("call") >= 0; }, 2s));
+}
+
+TEST_F(FullEncodersTest, RefusedFailoverMayUseReserveAfterItsControllerMoves) {
+  ScriptedParticipant& publisher = Join("publisher", 0);
+  const int failed_index = FindController();
+  api_node_index_ = (failed_index + 1) % kNodeCount;
+  publisher.join_token = CreatePinnedToken(failed_index);
+  publisher.Connect(api_node_index_, /*uses_join_token=*/true);
+  world_.RunFor(1s);
+  StartRecording("call");
+  ASSERT_EQ(FindComposite("call"), failed_index);
+  StartRecordingsUntilRefusal();
+  cluster_.KillNode((failed_index + 2) % kNodeCount);
+  world_.RunFor(3s);
+  cluster_.KillNode((failed_index + 3) % kNodeCount);
+  world_.RunFor(3s);
+  cluster_.KillNode(failed_index);
+  world_.RunFor(150s);
+  ASSERT_LT(FindComposite("call"), 0);
+  for (int index = 0; index < 2 * kNodeCount; ++index) {
+    const CallId call_id = fmt::format("other{}", index);
+    if (FindComposite(call_id) < 0) RequestJson("POST", fmt::format("/v1/calls/{}/end", call_id));
+  }
+  ASSERT_TRUE(cluster_.RestartNode(failed_index, EventDisk::kKept));
+  EXPECT_TRUE(world_.RunUntil([&] { return FindComposite("call") >= 0; }, 10s));
 }
 
 }  // namespace

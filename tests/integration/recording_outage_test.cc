@@ -70,6 +70,16 @@ TEST_F(RecordingOutageTest, TellsCallWithoutCamerasOfItsFailedWriter) {
   EXPECT_TRUE(alice.FindLastMessage("call").as_object()["recording_fault"].is_string());
 }
 
+TEST_F(RecordingOutageTest, HealthHasTheFaultThatFullEtcdCannotStore) {
+  JoinWithoutCamera(/*has_microphone=*/true).SendMessage(R"({"type": "leave"})");
+  world_.GetMetadataService().SetFull(true);
+  world_.RunFor(3s);
+  Join("alice", edge_index_);
+  world_.RunFor(8s);
+  EXPECT_EQ(RequestJson("GET", "/v1/recordings?health=not_saving").at("recordings").as_array().size(), 1);
+  EXPECT_EQ(RequestJson("GET", path_).at("health"), "not_saving");
+}
+
 TEST_F(RecordingOutageTest, ReportsWriterThatHasLostItsLease) {
   const ScriptedParticipant& alice = JoinWithoutCamera(/*has_microphone=*/true);
   // The store fails after the monitors have probed it, so they vote and cannot withdraw their votes.

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "call/protocol/controller_link.h"
+#include "recording/model/messages.h"
 
 namespace ronde {
 namespace {
@@ -90,6 +91,13 @@ ControllerService::ControllerService(const ControllerContext& context, Recording
         responder(placer_.PlaceParticipant(request, controller != nullptr
                                                         ? controller->CountParticipantsByEdge()
                                                         : CallPlacer::ParticipantCounts{}));
+      }));
+  registrations_.push_back(messenger.RegisterRequestHandler<QuerySaveFaultRequest>(
+      [this](const MessageSender&, const QuerySaveFaultRequest& request, const auto& responder) {
+        const CallController* controller = FindController(request.call_id);
+        const bool is_recorded =
+            controller != nullptr && controller->GetState().recording_id == request.recording_id;
+        responder(is_recorded ? controller->GetState().recording_fault : std::nullopt);
       }));
   const auto remove_moved_calls = [this] {
     std::erase_if(controllers_, [this](const auto& entry) { return !CheckOwnership(entry.first); });

@@ -53,8 +53,9 @@ void RenditionSet::AddRendition(const RenditionKey& key, std::optional<StreamLoc
 
 void RenditionSet::AdoptRenditions(std::span<const RenditionStatus> statuses) {
   for (const RenditionStatus& status : statuses) {
-    if (!status.location || entries_.contains(status.key)) continue;
-    AddRendition(status.key, status.location, false);
+    if ((!status.location && !status.is_refused_failover) || entries_.contains(status.key)) continue;
+    AddRendition(status.key, status.location, status.is_refused_failover);
+    if (status.is_refused_failover) entries_[status.key].supervisor->MarkAsStarted();
     // Its subscribers may have lost their node along with the controller.
     entries_[status.key].stop_time = context_.scheduler.GetNow() + kResumeGracePeriod / 2;
   }

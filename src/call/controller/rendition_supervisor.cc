@@ -68,7 +68,7 @@ void RenditionSupervisor::StopRendition() {
 }
 
 std::optional<RenditionStatus> RenditionSupervisor::GetStatus() const {
-  if (refusal_) return RenditionStatus{key_, std::nullopt, *refusal_};
+  if (refusal_) return RenditionStatus{key_, std::nullopt, *refusal_, is_failover_ && has_run_};
   if (location_) return RenditionStatus{key_, location_};
   return std::nullopt;
 }

@@ -34,6 +34,8 @@ class RenditionSupervisor {
 
   // Nothing is started before the first call.
   void SetSpecification(RenditionSpecification specification);
+  // The previous controller had seen the rendition run.
+  void MarkAsStarted() { has_run_ = true; }
   void HandleNodeRevoked(NodeIdentity node);
   // Frees the rendition's slot. Destroy this object afterwards.
   void StopRendition();

@@ -33,9 +33,10 @@ struct RenditionStatus {
   RenditionKey key;
   std::optional<StreamLocation> location;
   DeliveryReason refusal = DeliveryReason::kEncoderBudgetExhausted;  // Applies if `location` is empty.
+  bool is_refused_failover = false;                                  // It has run, so it may use the reserve.
 
   bool operator==(const RenditionStatus&) const = default;
-  RONDE_SERIALIZE(key, location, refusal)
+  RONDE_SERIALIZE(key, location, refusal, is_refused_failover)
 };
 
 // One way to carry a source to a subscriber.

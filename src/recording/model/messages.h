@@ -127,6 +127,17 @@ struct QueryWriterRequest {
   RONDE_SERIALIZE(writer, writer_sequence, should_finish)
 };
 
+// To the call's controller, which cannot write a fault to the record while the metadata store is full.
+// Release 0.2.0 has no handler.
+struct QuerySaveFaultRequest {
+  static constexpr MessageType kType{"recording.query_save_fault", Lane::kControl};
+  using Response = std::optional<SaveFault>;
+
+  CallId call_id;
+  RecordingId recording_id;
+  RONDE_SERIALIZE(call_id, recording_id)
+};
+
 // From a later ledger's writer. The response is true while the addressee saves the last frames of its
 // encoder.
 struct QueryFlushRequest {

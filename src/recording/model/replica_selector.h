@@ -14,6 +14,7 @@ class ReplicaSelector {
   explicit ReplicaSelector(RecordingId recording_id) : recording_id_(std::move(recording_id)) {}
 
   void ReportFailure(const NodeIdentity& node, Timestamp now) { failure_times_[node] = now; }
+  void ReportSuccess(const NodeIdentity& node) { failure_times_.erase(node); }
   bool HasFailed(const NodeIdentity& node) const { return failure_times_.contains(node); }
 
   // Returns kReplicaCount of `live_nodes`, sorted, or none if there are fewer. In order of priority, it

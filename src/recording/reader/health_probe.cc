@@ -82,6 +82,11 @@ Task<std::vector<HealthProbe::Finding>> HealthProbe::ProbeRecordings(
     const bool has_writers = co_await queries[index];
     findings[index].needs_confirmation = !has_writers;
   }
+  std::vector<Task<Status>> fault_queries;
+  fault_queries.reserve(recordings.size());
+  for (StoredRecording& recording : recordings)
+    fault_queries.push_back(AddAnnouncedFault(context_, recording));
+  for (const Task<Status>& query : fault_queries) std::ignore = co_await query;
   const std::vector<RecordingHealth> copy_healths = co_await CountCopies(recordings);
   for (size_t index = 0; index < recordings.size(); ++index) {
     Finding& finding = findings[index];

@@ -59,8 +59,11 @@ RepairScheduler::RepairScheduler(RecordingContext& context, LocalRecordings& rec
 }
 
 void RepairScheduler::AddLedger(const LedgerId& ledger_id, const std::vector<NodeId>& nodes) {
+  const bool is_new_recording = !recordings_.GetEntries().contains(ledger_id.recording_id);
   if (recordings_.AddLedger(ledger_id, nodes) || nodes.empty())
-    ScheduleCheck(ledger_id.recording_id, kStartDelay);
+    return ScheduleCheck(ledger_id.recording_id, kStartDelay);
+  // A writer can save its backlog after a deletion has removed the earlier files.
+  if (is_new_recording) ScheduleRoutineCheck(ledger_id.recording_id, kStartDelay);
 }
 
 void RepairScheduler::ScheduleCheck(const RecordingId& recording_id, TimeDelta delay) {

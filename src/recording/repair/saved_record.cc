@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "cluster/membership/rendezvous_hash.h"
 #include "recording/model/messages.h"
 #include "recording/repair/ledger_recovery.h"
 
@@ -13,6 +14,8 @@ namespace {
 // Longer than the detection of a failed node.
 constexpr TimeDelta kWriterTimeout = 3s;
 constexpr TimeDelta kQueryTimeout = 1s;
+// A writer goes on saving while its controller is down.
+constexpr TimeDelta kControllerTimeout = 300ms;
 // Covers the replacement of a replica that hangs.
 constexpr TimeDelta kMaxFlushDuration = 3s;
 constexpr BackoffPolicy kRetryPolicy = {.initial_delay = 100ms, .max_delay = 500ms};
@@ -43,8 +46,10 @@ Task<Result<RecordingRecord>> ReadSavedRecord(RecordingContext& context, Recordi
 }
 
 Task<Result<RecordingRecord>> ExtendToSavedSegments(RecordingContext& context, StoredRecording recording) {
-  if (std::ranges::none_of(recording.record.ledgers, std::bind_front(NeedsRecovery, std::cref(context))))
+  if (std::ranges::none_of(recording.record.ledgers, std::bind_front(NeedsRecovery, std::cref(context)))) {
+    std::ignore = co_await AddAnnouncedFault(context, recording);
     co_return std::move(recording.record);
+  }
   const RecordingId recording_id = recording.id;
   Result<StoredRecording> stored = std::move(recording);
 
@@ -88,8 +93,22 @@ Task<Result<RecordingRecord>> ExtendToSavedSegments(RecordingContext& context, S
     if (ledger == &record.ledgers.back() && !record.stop_time && !record.save_fault)
       record.save_fault = SaveFault::kMetadataUnavailable;
   }
+  std::ignore = co_await AddAnnouncedFault(context, *stored);
   MarkOverdueFlush(context.scheduler.GetWallTime(), record);
   co_return std::move(stored->record);
+}
+
+Task<Status> AddAnnouncedFault(RecordingContext& context, StoredRecording& recording) {
+  RecordingRecord& record = recording.record;
+  if (record.stop_time || record.save_fault || IsArchivePage(recording.id)) co_return kOk;
+  const QuerySaveFaultRequest request{*ParseCallId(recording.id), recording.id};
+  const NodeId controller_id =
+      SelectNodeByHash(context.membership.GetSchedulableNodes(), request.call_id)->identity.id;
+  const Result<std::optional<SaveFault>> fault =
+      co_await context.CallNode(controller_id, request, kControllerTimeout);
+  if (!fault) co_return fault.GetError();
+  record.save_fault = *fault;
+  co_return kOk;
 }
 
 void MarkOverdueFlush(WallTime now, RecordingRecord& record) {

@@ -83,6 +83,31 @@ TEST_F(BacklogHolderTest, BacklogSurvivesRollingRestartThatEndsWithWriter) {
   ExpectSavedFrames(598);
 }
 
+TEST_F(BacklogHolderTest, BacklogOfDeletedRecordingDoesNotStayOnTheDisks) {
+  StopDuringStorageFault();
+  for (const RecordingId& id : ids)
+    ASSERT_TRUE(cluster.CallService<std::monostate>(2, &RecordingService::DeleteRecording, id));
+  world.RunFor(2s);
+  cluster.GetDisk(2).SetFull(false);
+  world.RunFor(10s);
+  for (size_t index = 0; index < 3; ++index) EXPECT_EQ(cluster.ReadLedgerFiles(index).size(), 0) << index;
+}
+
+TEST(StalledReplicaTest, WriterCatchesUpWhileTheMetadataStoreIsDown) {
+  RecordingCluster cluster(5);
+  simulation::SimulatedWorld& world = cluster.GetWorld();
+  cluster.StartEncoder(0, cluster.StartRecording(0));
+  world.RunFor(5s);
+  size_t replica_index = 1;
+  while (cluster.ReadLedgerFiles(replica_index).empty()) ++replica_index;
+  world.GetMetadataService().SetAvailable(false);
+  cluster.GetDisk(replica_index).SetFull(true);
+  world.RunFor(10s);
+  cluster.GetDisk(replica_index).SetFull(false);
+  world.RunFor(4s);
+  EXPECT_EQ(cluster.GetCounter("recording_segments_saved"), 9);
+}
+
 class MetadataOutageHolderTest : public BacklogHolderTest {
  protected:
   MetadataOutageHolderTest() { world.GetMetadataService().SetAvailable(false); }

@@ -336,6 +336,7 @@ Task<Status> RecordingWriter::AppendSegment(std::shared_ptr<const Segment> segme
     const Status status = co_await response;
     if (status) {
       acknowledging_nodes_.insert(replica);
+      selector_.ReportSuccess(replica);
       continue;
     }
     if (status.GetError().code == ErrorCode::kStaleEpoch) co_return status;
