@@ -48,6 +48,14 @@ class CompositeWithoutControllerTest : public ApiTest {
   int encoder_index_ = 0;
 };
 
+TEST_F(CompositeWithoutControllerTest, DropsTheTileOfARemovedParticipant) {
+  ExpectRequestToRemoveTile(1s, "/participants/alice/remove");
+}
+
+TEST_F(CompositeWithoutControllerTest, DropsTheTileOfAMutedCameraAfterTheTakeoverPeriod) {
+  ExpectRequestToRemoveTile(7s, "/participants/alice/mute", R"({"kind": "camera"})");
+}
+
 TEST_F(CompositeWithoutControllerTest, OutlastsSilenceWhileEtcdIsDownButNotTheLastLeave) {
   ScriptedParticipant& alice = JoinAsAlice((controller_index_ + 1) % kNodeCount);
   world_.GetMetadataService().SetAvailable(false);

@@ -434,6 +434,7 @@ RenditionDemand CallController::ComputeDemand(const CallState& state) const {
   }
   const auto add_name = [&](const Participant& participant) {
     demand.names[participant.id] = participant.name.empty() ? participant.identity : participant.name;
+    demand.owners[participant.id] = {participant.identity, participant.join_time};
   };
   for (const Participant& publisher : state.publishers) add_name(publisher);
   if (demand.recording_id) {
