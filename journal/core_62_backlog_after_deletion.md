@@ -4,8 +4,8 @@ Found by a model tester. A recording was stopped and deleted while a disk was fu
 
 **Cause.** The deletion had removed the recording from each replica's list, and a later append scheduled no check.
 
-**Fix.** A replica checks each recording that is new to it after 3 s, and so finds the tombstone. The local copy of the tombstone was no option: a full disk cannot store it. The files thus still exist for about 3 s.
+**Fix.** A replica remembers deletions for at least 3 minutes, and checks such a recording 3 s after an append. Checking every new recording failed the tests that bound the reads of etcd. The local copy of the tombstone was no option: a full disk cannot store it. The files thus still exist for about 3 s.
 
-**Cost.** One more check per replica of each recording.
+**Cost.** An ID in memory per recent deletion.
 
 **Test.** `BacklogHolderTest.BacklogOfDeletedRecordingDoesNotStayOnTheDisks`.

@@ -29,6 +29,8 @@ constexpr TimeDelta kOutageDelay = 15min;
 constexpr size_t kMinOutageNodeCount = 3;
 // Fewer recordings than this are copied in less time than a restart takes.
 constexpr size_t kMinDeferredRecordingCount = 100;
+// Longer than a stopped writer tries to save its backlog.
+constexpr TimeDelta kDeletionLifetime = 3min;
 
 }  // namespace
 
@@ -52,6 +54,7 @@ RepairScheduler::RepairScheduler(RecordingContext& context, LocalRecordings& rec
       [this](const MessageSender&, RecordChangeMessage message) {
         if (!ParseCallId(message.recording_id)) return;
         const StoredRecording recording{message.recording_id, std::move(message.record)};
+        if (recording.record.deletion_time) RememberDeletion(recording.id);
         if (recordings_.HandleRecordChange(recording))
           ScheduleCheck(recording.id, recording.record.deletion_time ? kBatchDelay : kRepairDelay);
       }));
@@ -59,11 +62,15 @@ RepairScheduler::RepairScheduler(RecordingContext& context, LocalRecordings& rec
 }
 
 void RepairScheduler::AddLedger(const LedgerId& ledger_id, const std::vector<NodeId>& nodes) {
-  const bool is_new_recording = !recordings_.GetEntries().contains(ledger_id.recording_id);
-  if (recordings_.AddLedger(ledger_id, nodes) || nodes.empty())
-    return ScheduleCheck(ledger_id.recording_id, kStartDelay);
-  // A writer can save its backlog after a deletion has removed the earlier files.
-  if (is_new_recording) ScheduleRoutineCheck(ledger_id.recording_id, kStartDelay);
+  if (recordings_.AddLedger(ledger_id, nodes) || nodes.empty() || recently_deleted_ids_.contains(ledger_id.recording_id))
+    ScheduleCheck(ledger_id.recording_id, kStartDelay);
+}
+
+void RepairScheduler::RememberDeletion(const RecordingId& recording_id) {
+  const Timestamp now = context_.scheduler.GetNow();
+  for (; !deletions_.empty() && now - deletions_.front().first > kDeletionLifetime; deletions_.pop_front())
+    recently_deleted_ids_.erase(deletions_.front().second);
+  if (recently_deleted_ids_.insert(recording_id).second) deletions_.emplace_back(now, recording_id);
 }
 
 void RepairScheduler::ScheduleCheck(const RecordingId& recording_id, TimeDelta delay) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <set>
 
@@ -64,6 +65,7 @@ class RepairScheduler {
   };
 
   Task<Status> SweepDisk();
+  void RememberDeletion(const RecordingId& recording_id);
   void SetDueTime(const RecordingId& recording_id, RepairJob& job, Timestamp due_time);
   void HandleNodeChange(NodeId node_id, bool is_live);
   void CheckChangedNodes();
@@ -78,6 +80,9 @@ class RepairScheduler {
   RecordingContext& context_;
   LocalRecordings& recordings_;
   std::map<RecordingId, RepairJob> jobs_;
+  // Their writers can still append, after the files were removed.
+  std::set<RecordingId> recently_deleted_ids_;
+  std::deque<std::pair<Timestamp, RecordingId>> deletions_;
   std::set<std::pair<Timestamp, RecordingId>> waiting_jobs_;
   Queue inspections_;
   Queue repairs_;
