@@ -62,7 +62,8 @@ RepairScheduler::RepairScheduler(RecordingContext& context, LocalRecordings& rec
 }
 
 void RepairScheduler::AddLedger(const LedgerId& ledger_id, const std::vector<NodeId>& nodes) {
-  if (recordings_.AddLedger(ledger_id, nodes) || nodes.empty() || recently_deleted_ids_.contains(ledger_id.recording_id))
+  if (recordings_.AddLedger(ledger_id, nodes) || nodes.empty() ||
+      recently_deleted_ids_.contains(ledger_id.recording_id))
     ScheduleCheck(ledger_id.recording_id, kStartDelay);
 }
 
