@@ -5,7 +5,7 @@ The developers recorded it in [h264_from_devices.md](h264_from_devices.md).
 
 **Cause.** A decoder started only at one of the two, and a camera's keyframe is cached for 1.3 s.
 
-**Fix.** An intra reference picture gets a recovery point if it repeats the SPS, or if the stream has one reference frame.
+**Fix.** From 600 pictures after the last IDR picture on, an intra reference picture gets a recovery point if it repeats the SPS, or if the stream has one reference frame.
 On real processes, with x264's open GOPs and their SEI units removed, a late room got no frame before and gets the picture now.
 
 **Failed attempt.** Only marking that picture as a keyframe worked with few reference frames. With four, libavcodec still withheld every image.
@@ -15,6 +15,6 @@ each such camera all the time, watched or not, or keep all of its frames; and no
 ignored. Intra refresh without SEI units also stays without a picture (run on real processes): nothing says when its refresh is complete.
 `LateViewerSeesACameraThatSendsNoFurtherKeyframe` in `tests/integration/known_issues_test.cc` is expected to fail.
 
-**Tests.** `FrameAssemblerTest.AddsRecoveryPointToH264IntraPictureThatRepeatsTheSps` and `StartsAtAnyH264IntraPictureWithOneReferenceFrame`.
+**Tests.** `FrameAssemblerTest.AddsRecoveryPointToH264IntraPictureThatRepeatsTheSps` and `StartsAtH264IntraPictureOnlyIfIdrPicturesAreOverdue`.
 
 **Cost.** Three codes of each slice header are parsed, instead of the first slice's only. Not measured.

@@ -3,6 +3,7 @@
 #include "cluster/membership/membership_keys.h"
 #include "cluster/membership/rendezvous_hash.h"
 #include "gateway/webhook/webhook_sender.h"
+#include "testing/known_issue.h"
 #include "testing/simulated_io/seed_count_test_support.h"
 #include "tests/integration/api_test_support.h"
 
@@ -126,6 +127,23 @@ TEST_F(WaitingWebhookTest, MeetingsKeepTheirOrderAndTimes) {
                   "participant.left bob timeout", "call.ended empty", "call.started",
                   "participant.joined carol", "participant.left carol left", "participant.joined carol"));
   EXPECT_NEAR(events_[2].at("time_us").as_int64() - events_[1].at("time_us").as_int64(), 30e6, 2e6);
+}
+
+TEST_F(WaitingWebhookTest, MeetingOutlastsCrashOfTheOwner) {
+  StayInCall("alice", 6s, /*sends_leave=*/true);
+  world_.RunFor(12s);
+  cluster_.KillNode(api_node_index_);
+  ASSERT_TRUE(cluster_.RestartNode(api_node_index_, EventDisk::kKept));
+  EndOutage();
+  ExpectKnownIssue("FIX-94", !events_.empty());
+}
+
+TEST_F(WaitingWebhookTest, MeetingsOutlastChangeOfTheOwner) {
+  StayInCall("alice", 6s, /*sends_leave=*/false);
+  world_.RunFor(40s);
+  cluster_.DrainNode(api_node_index_);
+  EndOutage();
+  ExpectKnownIssue("FIX-93", !events_.empty());
 }
 
 TEST_F(WaitingWebhookTest, PauseOfTheOwnerEndsNoStay) {

@@ -124,17 +124,17 @@ TEST_F(FrameAssemblerTest, AddsRecoveryPointToH264IntraPictureThatRepeatsTheSps)
   EXPECT_EQ(output[0].received.frame->payload, JoinUnits({kSps, kPps, recovery_point, intra_slice}));
 }
 
-TEST_F(FrameAssemblerTest, StartsAtAnyH264IntraPictureWithOneReferenceFrame) {
+TEST_F(FrameAssemblerTest, StartsAtH264IntraPictureOnlyIfIdrPicturesAreOverdue) {
   // Baseline, 320x192, with a max_num_ref_frames of 1.
   const Bytes sps = {0x67, 0x42, 0xc0, 0x0d, 0xda, 0x05, 0x06, 0x64};
   for (const Bytes& unit : {sps, kPps, kIdrSlice}) AddPayload(Codec::kH264, unit, 1, unit == kIdrSlice);
-  AddPayload(Codec::kH264, {0x41, 0x88, 0x8c}, 2, true);
+  for (int number = 2; number <= 601; ++number) AddPayload(Codec::kH264, {0x41, 0x88, 0x8c}, number, true);
   // It is no reference picture.
-  AddPayload(Codec::kH264, {0x01, 0x88, 0x94}, 3, true);
-  ASSERT_EQ(output.size(), 3);
-  EXPECT_TRUE(output[1].received.frame->is_keyframe);
-  EXPECT_EQ(output[1].received.frame->refresh, Refresh::kGradual);
-  EXPECT_FALSE(output[2].received.frame->is_keyframe);
+  AddPayload(Codec::kH264, {0x01, 0x88, 0x94}, 602, true);
+  ASSERT_EQ(output.size(), 602);
+  for (int index = 1; index < 602; ++index)
+    EXPECT_EQ(output[index].received.frame->is_keyframe, index == 600) << index;
+  EXPECT_EQ(output[600].received.frame->refresh, Refresh::kGradual);
 }
 
 TEST_F(FrameAssemblerTest, NeedsKeyframeAfterSenderDiscardsAnH264ReferencePicture) {

@@ -7,6 +7,9 @@ namespace ronde {
 namespace {
 
 constexpr uint8_t kPriorityMask = 0x60;
+// In pictures. A sender with periodic IDR pictures needs no other random access points; x264's default is
+// 250.
+constexpr uint64_t kMaxIdrInterval = 600;
 constexpr uint8_t kReferenceMask = 0x60;  // nal_ref_idc
 constexpr uint8_t kFragmentStartBit = 0x80;
 constexpr uint8_t kFragmentEndBit = 0x40;
@@ -211,9 +214,11 @@ FrameStatus H264Depacketizer::FinishFrame(Frame& frame) {
   }
   if (is_instant_refresh) reference_frame_num_.reset();
   is_reference_missing_ = DetectFrameNumGap(first_slice_unit, *sequence);
+  if (is_instant_refresh) picture_count_since_idr_ = 0;
+  const bool has_recent_idr = picture_count_since_idr_ && ++*picture_count_since_idr_ <= kMaxIdrInterval;
   // Later pictures can refer to one before an intra picture, unless there is only one reference frame or the
   // sender marks a random access point by repeating its SPS.
-  if (!is_instant_refresh && !has_recovery_point && is_intra_reference &&
+  if (!has_recent_idr && !has_recovery_point && is_intra_reference &&
       (has_sequence_set || !sequence->has_multiple_reference_frames)) {
     InsertRecoveryPoint(frame.payload, first_slice_unit.data() - frame.payload.data());
     has_recovery_point = true;

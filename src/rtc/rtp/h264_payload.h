@@ -45,6 +45,7 @@ class H264Depacketizer : public Depacketizer {
   bool is_inside_fragmented_unit_ = false;
   bool do_keyframes_have_parameter_sets_ = false;
   H264ParameterSets parameter_sets_;
+  std::optional<uint64_t> picture_count_since_idr_;
   bool has_parameter_sets_ = false;
 };
 
