@@ -1,3 +1,4 @@
+#include "cluster/membership/membership_keys.h"
 #include "tests/integration/api_test_support.h"
 
 namespace ronde::tools {
@@ -16,6 +17,22 @@ class ClusterStatusTest : public ApiTest {
     return states;
   }
 };
+
+TEST_F(ClusterStatusTest, DecommissionOfEarlierGenerationIsReportedAsStop) {
+  RequestJson("POST", "/v1/nodes/4/decommission");
+  world_.RunFor(4s);
+  ASSERT_EQ(ListStates().at(4), "decommissioned");
+  MetadataTransaction restore{.writes = {{std::string(kClusterGenerationKey), "1"}}};
+  for (int index = 0; index < 4; ++index) {
+    cluster_.KillNode(index);
+    restore.writes.push_back({GetNodeKey(static_cast<NodeId>(index))});
+  }
+  ASSERT_TRUE(world_.GetMetadataService().ApplyTransaction(restore));
+  for (int index = 0; index < 4; ++index) ASSERT_TRUE(cluster_.RestartNode(index, EventDisk::kKept));
+  world_.RunFor(5s);
+  EXPECT_EQ(ListStates().at(4), "stopped");
+  EXPECT_EQ(RequestJson("GET", "/v1/nodes/4/maintenance").at("state"), "stopped");
+}
 
 TEST_F(ClusterStatusTest, ListsNodesThatHaveLeftWithTheirCause) {
   RequestJson("POST", "/v1/nodes/4/decommission");

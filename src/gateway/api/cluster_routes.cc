@@ -46,10 +46,13 @@ json::array ListRecordingIds(const Survey& survey, std::vector<std::string> Node
   return ids;
 }
 
-std::string_view GetDepartedState(NodeExit exit) {
-  if (exit == NodeExit::kNone) return kFailedState;
-  if (exit == NodeExit::kDecommissioned) return "decommissioned";
-  return exit == NodeExit::kDrained ? "drained" : "stopped";
+std::string_view GetDepartedState(const KnownNode& node, uint32_t cluster_generation) {
+  if (node.exit == NodeExit::kNone) return kFailedState;
+  // A node that left before a restore's backup may have stored segments again after it.
+  if (node.exit == NodeExit::kDecommissioned &&
+      GetGeneration(node.record.identity.incarnation) >= cluster_generation)
+    return "decommissioned";
+  return node.exit == NodeExit::kDrained ? "drained" : "stopped";
 }
 
 std::span<const NodeStatus> FindStatus(const Survey& survey, const NodeRecord& node) {
@@ -110,7 +113,8 @@ std::vector<ClusterRoutes::ListedNode> ClusterRoutes::MergeNodes() const {
   for (const KnownNode& node : known_nodes_) {
     const NodeIdentity& identity = node.record.identity;
     if (membership.FindNode(identity.id) == nullptr && membership.IsRevoked(identity))
-      nodes.push_back({node.record, GetDepartedState(node.exit)});
+      nodes.push_back(
+          {node.record, GetDepartedState(node, GetGeneration(membership.GetSelf().identity.incarnation))});
   }
   std::ranges::sort(nodes, {}, [](const ListedNode& node) { return node.record.identity.id; });
   return nodes;

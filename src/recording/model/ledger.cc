@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <utility>
 
 namespace ronde {
 namespace {
@@ -14,6 +15,13 @@ void AppendFragment(std::vector<Fragment>& fragments, Fragment fragment) {
   } else {
     fragments.push_back(std::move(fragment));
   }
+}
+
+bool HasFragment(const RecordingRecord& record, bool is_dropped) {
+  return std::ranges::any_of(record.ledgers, [&](const Ledger& ledger) {
+    return std::ranges::any_of(
+        ledger.fragments, [&](const Fragment& fragment) { return fragment.nodes.empty() == is_dropped; });
+  });
 }
 
 }  // namespace
@@ -42,6 +50,14 @@ bool Ledger::MoveFragment(const Fragment& fragment, const std::vector<NodeIdenti
   }
   fragments = std::move(moved_fragments);
   return is_found;
+}
+
+bool Ledger::DropReplicas(uint32_t end_index) {
+  end_index = std::min(end_index, GetSealedCount());
+  const std::vector<Fragment> previous_fragments = std::exchange(fragments, {});
+  ExtendFragments({0, end_index, {}});
+  for (const Fragment& fragment : previous_fragments) ExtendFragments(fragment);
+  return fragments != previous_fragments;
 }
 
 void Ledger::CloseLedger(LedgerState closed_state) {
@@ -133,16 +149,16 @@ bool RecordingRecord::MarkMissingEncoder(WallTime refusal_start_time, WallTime r
   return true;
 }
 
+bool RecordingRecord::HasDroppedReplicas() const {
+  return upload && upload->copy && HasFragment(*this, /*is_dropped=*/true);
+}
+
 bool RecordingRecord::AreReplicasDropped() const {
-  return std::ranges::any_of(ledgers, [](const Ledger& ledger) {
-    return !ledger.fragments.empty() && ledger.fragments.front().nodes.empty();
-  });
+  return HasDroppedReplicas() && !HasFragment(*this, /*is_dropped=*/false);
 }
 
 void RecordingRecord::DropReplicas() {
-  for (Ledger& ledger : ledgers) {
-    if (!ledger.fragments.empty()) ledger.fragments = {{0, ledger.GetSealedCount(), {}}};
-  }
+  for (Ledger& ledger : ledgers) ledger.DropReplicas(ledger.GetSealedCount());
   has_failed_repair = false;
   lost_segment_count = 0;
 }

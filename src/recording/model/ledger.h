@@ -94,6 +94,9 @@ struct Ledger {
   // Sets the nodes of the sealed range of `fragment`. Returns false and changes nothing unless that whole
   // range is still on `fragment.nodes`.
   bool MoveFragment(const Fragment& fragment, const std::vector<NodeIdentity>& replicas);
+  // Declares the sealed segments before `end_index` to be only in object storage. Returns true after a
+  // change.
+  bool DropReplicas(uint32_t end_index);
   void CloseLedger(LedgerState closed_state);
 
   RONDE_SERIALIZE(epoch, state, writer, writer_sequence, open_time, end_time, fragments, write_set,
@@ -184,6 +187,9 @@ struct RecordingRecord {
   // to the holes between the writers of that time, also to those that have ended. Returns true after a
   // change.
   bool MarkMissingEncoder(WallTime refusal_start_time, WallTime refusal_end_time);
+  // True if any segment is only in object storage. A restore can add others afterwards, which have replicas.
+  bool HasDroppedReplicas() const;
+  // True if all are.
   bool AreReplicasDropped() const;
   void DropReplicas();
 

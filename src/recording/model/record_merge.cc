@@ -6,12 +6,22 @@ namespace ronde {
 namespace {
 
 // Stands for a ledger of which nothing is known yet, so that the later ones keep their numbers.
+Ledger CreatePlaceholder(const RecordingRecord& record) {
+  return {.state = LedgerState::kRecovered, .open_time = record.start_time};
+}
+
 bool IsPlaceholder(const Ledger& ledger) {
   return ledger.state == LedgerState::kRecovered && ledger.epoch == Epoch{} && ledger.fragments.empty();
 }
 
+// A node that has not noticed a restore can give a marker the number of a ledger that the backup lacks.
+bool ReplacesMarker(const Ledger& copy, const Ledger& ledger) {
+  return ledger.state == LedgerState::kNoEncoder && copy.state != LedgerState::kNoEncoder &&
+         !IsPlaceholder(copy);
+}
+
 bool MergeLedger(const Ledger& copy, Ledger& ledger) {
-  if (IsPlaceholder(ledger) && !IsPlaceholder(copy)) {
+  if ((IsPlaceholder(ledger) && !IsPlaceholder(copy)) || ReplacesMarker(copy, ledger)) {
     ledger = copy;
     return true;
   }
@@ -29,11 +39,15 @@ bool MergeLedger(const Ledger& copy, Ledger& ledger) {
   return true;
 }
 
-bool HasReplicas(const RecordingRecord& record) {
-  return std::ranges::any_of(record.ledgers, [](const Ledger& ledger) {
-    return std::ranges::any_of(ledger.fragments,
-                               [](const Fragment& fragment) { return !fragment.nodes.empty(); });
-  });
+// These times decide whether the timeline begins with a gap.
+bool MergeStartTimes(const RecordingRecord& copy, RecordingRecord& record) {
+  if (copy.video_start_time && *copy.video_start_time < record.video_start_time.value_or(WallTime::max())) {
+    record.video_start_time = copy.video_start_time;
+    return true;
+  }
+  if (!record.stop_time || record.video_start_time || record.meeting_time || !copy.meeting_time) return false;
+  record.meeting_time = copy.meeting_time;
+  return true;
 }
 
 bool MergeMeetingState(const RecordingRecord& copy, RecordingRecord& record) {
@@ -50,9 +64,27 @@ bool HasBetterUpload(const RecordingRecord& copy, const RecordingRecord& record)
   if (!copy.upload->copy || !record.upload->copy) return copy.upload->copy.has_value();
   const uint64_t copy_count = copy.upload->CountUploadedSegments();
   const uint64_t record_count = record.upload->CountUploadedSegments();
-  if (copy_count > record_count && copy.AreReplicasDropped()) return true;
-  if (copy_count < record_count && record.AreReplicasDropped()) return false;
+  if (copy_count > record_count && copy.HasDroppedReplicas()) return true;
+  if (copy_count < record_count && record.HasDroppedReplicas()) return false;
   return copy.upload->copy->attempt > record.upload->copy->attempt;
+}
+
+// Drops only the segments that `copy` has dropped, and only if the upload of `record` contains them.
+bool MergeDroppedReplicas(const RecordingRecord& copy, RecordingRecord& record) {
+  if (!copy.HasDroppedReplicas()) return false;
+  if (record.upload->copy->sha256 != copy.upload->copy->sha256 &&
+      record.upload->CountUploadedSegments() < record.CountSealedSegments())
+    return false;
+  bool has_changed = false;
+  for (size_t number = 0; number < copy.ledgers.size(); ++number) {
+    const Ledger& ledger = copy.ledgers[number];
+    if (ledger.epoch == record.ledgers[number].epoch && !ledger.fragments.empty() &&
+        ledger.fragments.front().nodes.empty())
+      has_changed |= record.ledgers[number].DropReplicas(ledger.fragments.front().end_index);
+  }
+  // Resets the outcome of the last repair.
+  if (has_changed && record.AreReplicasDropped()) record.DropReplicas();
+  return has_changed;
 }
 
 bool MergeUpload(const RecordingRecord& copy, RecordingRecord& record) {
@@ -68,13 +100,7 @@ bool MergeUpload(const RecordingRecord& copy, RecordingRecord& record) {
     upload.is_announced = copy.upload->is_announced;
     has_changed = true;
   }
-  if (copy.AreReplicasDropped() && HasReplicas(record) &&
-      record.CountSealedSegments() <= copy.CountSealedSegments()) {
-    record.DropReplicas();
-    record.lost_segment_count = 0;
-    has_changed = true;
-  }
-  return has_changed;
+  return MergeDroppedReplicas(copy, record) || has_changed;
 }
 
 // A stop that a restore has inferred yields to the actual one.
@@ -90,6 +116,7 @@ bool MergeStop(const RecordingRecord& copy, RecordingRecord& record) {
 bool MergeRecord(const RecordingRecord& copy, RecordingRecord& record) {
   if (record.deletion_time) return false;
   bool has_changed = MergeStop(copy, record);
+  std::vector<WallTime> marker_times;
   for (size_t number = 0; number < copy.ledgers.size(); ++number) {
     if (number == record.ledgers.size()) {
       record.ledgers.push_back(copy.ledgers[number]);
@@ -97,16 +124,25 @@ bool MergeRecord(const RecordingRecord& copy, RecordingRecord& record) {
       has_changed = true;
     }
     Ledger& ledger = record.ledgers[number];
+    if (ReplacesMarker(copy.ledgers[number], ledger)) marker_times.push_back(ledger.open_time);
     const std::optional<WallTime> refusal_time =
         std::max(ledger.refusal_time, copy.ledgers[number].refusal_time);
     has_changed |= MergeLedger(copy.ledgers[number], ledger);
     has_changed |= std::exchange(ledger.refusal_time, refusal_time) != refusal_time;
   }
+  for (const WallTime time : marker_times) record.MarkMissingEncoder(time, time);
   for (const NodeId node_id : copy.storage_nodes) has_changed |= record.storage_nodes.insert(node_id).second;
   has_changed |= MergeMeetingState(copy, record);
+  has_changed |= MergeStartTimes(copy, record);
   has_changed |= MergeUpload(copy, record);
   if (copy.deletion_time) record.MarkDeleted(*copy.deletion_time);
   return has_changed || copy.deletion_time;
+}
+
+bool ContainsRecord(RecordingRecord copy, RecordingRecord record) {
+  // Release 0.2.0 does not store `bucket_urls`. Each claim that extends it also raises `attempt_count`.
+  if (record.upload) record.upload->bucket_urls.clear();
+  return !MergeRecord(record, copy);
 }
 
 bool AddObjectsToTombstone(const RecordingRecord& copy, RecordingRecord& record) {
@@ -130,14 +166,14 @@ bool ContainsSegments(const RecordingRecord& record, const StoredSegments& segme
 
 void ReserveLedger(const LedgerId& ledger_id, RecordingRecord& record) {
   if (record.ledgers.size() > ledger_id.number || record.deletion_time) return;
-  record.ledgers.resize(ledger_id.number + 1,
-                        {.state = LedgerState::kRecovered, .open_time = record.start_time});
+  record.ledgers.resize(ledger_id.number + 1, CreatePlaceholder(record));
 }
 
 bool AddStoredSegments(const StoredSegments& segments, NodeId node_id, RecordingRecord& record) {
   if (segments.end_index == 0 || record.deletion_time) return false;
   ReserveLedger(segments.ledger_id, record);
   Ledger& ledger = record.ledgers[segments.ledger_id.number];
+  if (ledger.state == LedgerState::kNoEncoder) ledger = CreatePlaceholder(record);
   if (IsPlaceholder(ledger)) ledger.epoch = segments.ledger_id.epoch;
   if (ledger.epoch != segments.ledger_id.epoch || !ledger.IsClosed() || ContainsSegments(record, segments))
     return record.storage_nodes.insert(node_id).second;

@@ -21,6 +21,32 @@ TEST(RecordMergeTest, LedgerThatWasDerivedFromFilesDoesNotCloseOpenOne) {
   EXPECT_EQ(record.ledgers[0].state, LedgerState::kOpen);
 }
 
+TEST(RecordMergeTest, DropsOnlyReplicasOfUploadedSegments) {
+  const Ledger ledger{.state = LedgerState::kFinished, .fragments = {{0, 3, {NodeId{1}}}}};
+  RecordingRecord record{.ledgers = {ledger},
+                         .upload = UploadState{.copy = UploadedCopy{.segment_count = 3}}};
+  record.DropReplicas();
+  RecordingRecord copy{.ledgers = {ledger, ledger}};
+  EXPECT_TRUE(MergeRecord(copy, record));
+  EXPECT_TRUE(MergeRecord(record, copy));
+  EXPECT_FALSE(MergeRecord(copy, record));
+  EXPECT_TRUE(copy.ledgers[0].fragments.at(0).nodes.empty());
+  EXPECT_EQ(copy.ledgers[1].fragments, ledger.fragments);
+  EXPECT_FALSE(copy.AreReplicasDropped());
+}
+
+TEST(RecordMergeTest, StoredSegmentsReplaceMarker) {
+  RecordingRecord record{.ledgers = {{.state = LedgerState::kNoEncoder}}};
+  AddStoredSegments({kLedgerId, 2}, NodeId{1}, record);
+  EXPECT_EQ(record.CountSealedSegments(), 2);
+}
+
+TEST(RecordMergeTest, CopyOfRelease020NeedsNoBucketUrls) {
+  const RecordingRecord record{.upload = UploadState{.attempt_count = 2, .bucket_urls = {"bucket"}}};
+  EXPECT_TRUE(ContainsRecord({.upload = UploadState{.attempt_count = 2}}, record));
+  EXPECT_FALSE(ContainsRecord({.upload = UploadState{.attempt_count = 1}}, record));
+}
+
 TEST(RecordMergeTest, DeletionWinsInEitherOrder) {
   RecordingRecord stopped{.stop_time = WallTime(1s), .ledgers = {{.state = LedgerState::kFinished}}};
   RecordingRecord deleted = stopped;

@@ -134,7 +134,7 @@ Task<Result<RecordingTimeline>> RecordingReader::BuildTimeline(RecordingId recor
 Task<Result<RecordingTimeline>> RecordingReader::ListTimeline(RecordingId recording_id,
                                                               RecordingRecord record) {
   std::vector<LedgerListing> listings(record.ledgers.size());
-  if (record.AreReplicasDropped()) {
+  if (record.HasDroppedReplicas()) {
     const Status status = co_await uploaded_segments_.ListSegments(recording_id, record, listings);
     if (!status) co_return status.GetError();
   }
@@ -218,15 +218,14 @@ Task<VerificationReport> RecordingReader::VerifyRecord(RecordingId recording_id,
   VerificationReport report{
       .recording_id = recording_id,
       .health = CreateSummary(recording_id, record, context_.membership.GetLiveNodes()).health};
-  if (record.AreReplicasDropped()) {
-    co_await VerifyUpload(record, report);
-    co_return report;
-  }
+  if (record.HasDroppedReplicas()) co_await VerifyUpload(record, report);
+  if (record.AreReplicasDropped()) co_return report;
   for (uint32_t number = 0; number < record.ledgers.size(); ++number) {
     const Ledger& ledger = record.ledgers[number];
     if (ledger.state != LedgerState::kOpen && !ledger.IsFinal()) ++report.unrecovered_ledger_count;
     const LedgerId ledger_id = record.GetLedgerId(recording_id, number);
     for (const Fragment& fragment : ledger.fragments) {
+      if (fragment.nodes.empty()) continue;
       const bool is_intact = co_await VerifyFragment(ledger_id, fragment, report);
       if (!is_intact) context_.messenger.SendToMany(fragment.nodes, CheckRecordingMessage{recording_id});
     }
@@ -240,6 +239,7 @@ Task<bool> RecordingReader::VerifyUpload(RecordingRecord record, VerificationRep
   for (uint64_t number = 0; number < record.ledgers.size(); ++number) {
     for (uint32_t index = 0; index < record.ledgers[number].GetSealedCount(); ++index) {
       const uint64_t segment_index = number * kMaxLedgerSegments + index;
+      if (!FindFragment(record, segment_index)->nodes.empty()) continue;
       Result<Segment> segment = Error{ErrorCode::kUnavailable};
       if (report.unreachable_copy_count == 0)
         segment = co_await uploaded_segments_.ReadSegment(report.recording_id, record, segment_index);
@@ -256,7 +256,7 @@ Task<bool> RecordingReader::VerifyUpload(RecordingRecord record, VerificationRep
   }
   // No repair checks a recording without replicas, so nothing else shows the result in its health.
   const auto lost_count = static_cast<uint32_t>(report.corrupt_copy_count);
-  if (lost_count == record.lost_segment_count) co_return true;
+  if (lost_count == record.lost_segment_count || !record.AreReplicasDropped()) co_return true;
   const RecordingCatalog::Mutation set_lost_count = [&](RecordingRecord& current) -> Result<Change> {
     if (current.deletion_time) return Change::kNone;
     return std::exchange(current.lost_segment_count, lost_count) == lost_count ? Change::kNone

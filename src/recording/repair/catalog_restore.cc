@@ -94,6 +94,29 @@ Task<Result<std::vector<StoredSegments>>> FindLocalEnds(RecordingContext& contex
   co_return ends;
 }
 
+// A restore restarts every node, so it is at least as old as the local node.
+bool MayFollowRestore(const RecordingContext& context, TimeDelta max_age) {
+  return context.GetClusterGeneration() > 0 && context.scheduler.GetNow() - context.start_time < max_age;
+}
+
+// For a recording that the catalog lacks. Fails unless the disks lack it too.
+Task<Status> ConfirmAbsence(RecordingContext& context, RecordingId recording_id) {
+  if (!MayFollowRestore(context, kConfirmationTimeout)) co_return kOk;
+  const bool may_lack_nodes = MayAwaitRegistrations(context);
+  const ReadRecordCopyRequest request{recording_id};
+  const std::set<NodeId> nodes = ListLiveNodeIds(context);
+  const CollectedCopies collected = co_await CollectRecordCopies(context, request, nodes);
+  for (const auto& entry : collected.copies) {
+    if (entry.second.deletion_time) co_return kOk;
+    context.messenger.Send(entry.first, CheckRecordingMessage{recording_id});
+  }
+  if (!may_lack_nodes && collected.copies.empty() && collected.failed_nodes.size() < kReplicaCount)
+    co_return kOk;
+  co_return Error{ErrorCode::kUnavailable,
+                  fmt::format("recording_id={} is not in the restored catalog, but a node may still add it",
+                              recording_id)};
+}
+
 }  // namespace
 
 Task<Result<ReconciledRecording>> ReconcileWithLocalFiles(RecordingContext& context, LocalFiles files,
@@ -180,6 +203,42 @@ Task<Result<StoredRecording>> ConfirmGeneration(RecordingContext& context, Store
       ErrorCode::kUnavailable,
       fmt::format("recording_id={} waits for its storage nodes after a restore; absent node_ids={}",
                   recording.id, absent_ids)};
+}
+
+bool MayAwaitRegistrations(const RecordingContext& context) {
+  return MayFollowRestore(context, kRegistrationTimeout);
+}
+
+Task<Result<StoredRecording>> UpdateConfirmedRecording(RecordingContext& context, RecordingId recording_id,
+                                                       RecordingCatalog::Mutation mutation) {
+  bool needs_confirmation = false;
+  const RecordingCatalog::Mutation apply_if_confirmed = [&](RecordingRecord& record) -> Result<Change> {
+    needs_confirmation = PredatesRestore(context, record) && !IsArchivePage(recording_id);
+    if (needs_confirmation) return Change::kNone;
+    return mutation(record);
+  };
+  Result<StoredRecording> stored = co_await context.catalog.UpdateRecording(recording_id, apply_if_confirmed);
+  if (!stored && stored.GetError().code == ErrorCode::kNotFound) {
+    const Status status = co_await ConfirmAbsence(context, recording_id);
+    if (!status) co_return status.GetError();
+  }
+  if (!stored || !needs_confirmation) co_return stored;
+  stored = co_await ConfirmGeneration(context, *stored);
+  if (!stored) co_return stored;
+  co_return co_await context.catalog.UpdateRecording(recording_id, mutation);
+}
+
+Task<Status> ConfirmBeforeRead(RecordingContext& context, RecordingId recording_id) {
+  if (!MayFollowRestore(context, kConfirmationTimeout)) co_return kOk;
+  Result<StoredRecording> stored = co_await context.catalog.ReadRecording(recording_id);
+  if (!stored && stored.GetError().code == ErrorCode::kNotFound)
+    co_return co_await ConfirmAbsence(context, recording_id);
+  if (!stored) co_return stored.GetError();
+  // Later, an unconfirmed record gets a save fault, which the timeline shows as a gap.
+  const bool is_unmarked = MayFollowRestore(context, kShortRegistrationTimeout);
+  stored = co_await ConfirmGeneration(context, *stored);
+  if (!stored && is_unmarked) co_return stored.GetError();
+  co_return kOk;
 }
 
 bool PredatesRestore(const RecordingContext& context, const RecordingRecord& record) {

@@ -34,4 +34,17 @@ bool PredatesRestore(const RecordingContext& context, const RecordingRecord& rec
 // the backup, and must then record nothing more. It may also have later ledgers, whose numbers are taken.
 Task<Result<StoredRecording>> ConfirmGeneration(RecordingContext& context, StoredRecording recording);
 
+// True while the nodes may still be registering after a restore.
+bool MayAwaitRegistrations(const RecordingContext& context);
+
+// `RecordingCatalog::UpdateRecording` for every change that a client or a controller decides. It returns
+// kUnavailable instead of applying `mutation` to a record that predates a restore, and instead of kNotFound
+// if a disk may have the recording.
+Task<Result<StoredRecording>> UpdateConfirmedRecording(RecordingContext& context, RecordingId recording_id,
+                                                       RecordingCatalog::Mutation mutation);
+
+// Precedes a client's read. It fails if a restore may have removed the recording from the catalog, or
+// segments whose absence no gap marks.
+Task<Status> ConfirmBeforeRead(RecordingContext& context, RecordingId recording_id);
+
 }  // namespace ronde

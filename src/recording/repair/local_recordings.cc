@@ -22,6 +22,7 @@ LocalRecordings::LocalRecordings(RepairContext& context, LedgerFiles& ledger_fil
       record_files_(record_files),
       store_(store),
       on_record_(std::move(on_record)),
+      copy_repair_(context_, record_files),
       files_handler_(context_.messenger.RegisterRequestHandler<QueryFilesRequest>(
           [this](const MessageSender&, const QueryFilesRequest& request, const auto& responder) {
             tasks_.AddTask(HasFiles(request.recording_id), responder);
@@ -95,6 +96,7 @@ Task<Result<std::vector<RecordCopy>>> LocalRecordings::SweepRecordCopies() {
   if (!copies) co_return copies.GetError();
   std::vector<RecordCopy> outdated_copies;
   for (RecordCopy& copy : *copies) {
+    copy_repair_.HandleRecord(copy.recording_id, copy.record);
     if (copy.cluster_generation != context_.GetClusterGeneration()) {
       outdated_copies.push_back(std::move(copy));
     } else if (context_.scheduler.GetWallTime() - copy.write_time >= kMaxBackupAge) {
@@ -192,6 +194,7 @@ void LocalRecordings::ObserveRecord(const StoredRecording& recording) {
         entry->second.replicas.insert(fragment.nodes.begin(), fragment.nodes.end());
     }
   }
+  copy_repair_.HandleRecord(recording.id, recording.record);
   if (on_record_) on_record_(recording, entry != entries_.end());
 }
 

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "recording/repair/catalog_restore.h"
+#include "recording/repair/record_copy_repair.h"
 #include "recording/repair/recording_repair.h"
 #include "recording/store/segment_store.h"
 
@@ -66,6 +67,7 @@ class LocalRecordings {
   RecordFiles& record_files_;
   SegmentStore& store_;
   const RecordObserver on_record_;
+  RecordCopyRepair copy_repair_;
   std::map<RecordingId, Entry> entries_;
   bool has_listed_disk_ = false;
   Registration files_handler_;

@@ -96,7 +96,7 @@ Task<Status> ReplicateRecord(RecordingContext& context, StoredRecording recordin
   Status status = kOk;
   for (size_t index = 0; index < holders.size(); ++index) {
     Result<std::optional<RecordingRecord>> copy = co_await calls[index];
-    if (copy && *copy && !MergeRecord(recording.record, **copy)) continue;
+    if (copy && *copy && ContainsRecord(**copy, recording.record)) continue;
     selector.ReportFailure(holders[index], context.scheduler.GetNow());
     status = Error{ErrorCode::kUnavailable,
                    fmt::format("node_id={} has not stored the record", ToInteger(holders[index].id))};

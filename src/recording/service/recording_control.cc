@@ -4,6 +4,7 @@
 
 #include "recording/model/messages.h"
 #include "recording/model/timeline.h"
+#include "recording/repair/catalog_restore.h"
 #include "recording/repair/record_copies.h"
 #include "recording/repair/saved_record.h"
 #include "recording/service/recording_start.h"
@@ -49,7 +50,7 @@ Task<Result<RecordingSummary>> StopRecording(RecordingContext& context, Recordin
     if (record.deletion_time) return CreateNotFoundError(recording_id);
     return record.SetStopTime(now, reason) ? Change::kWrite : Change::kNone;
   };
-  Result<StoredRecording> stored = co_await context.catalog.UpdateRecording(recording_id, set_stop_time);
+  Result<StoredRecording> stored = co_await UpdateConfirmedRecording(context, recording_id, set_stop_time);
   if (!stored) co_return stored.GetError();
   // The stop may be that of an earlier request, which failed before it sent the copies.
   SendRecordCopies(context, *stored);
@@ -107,7 +108,7 @@ Task<Status> DeleteRecording(RecordingContext& context, RecordingId recording_id
     return Change::kWrite;
   };
   const Result<StoredRecording> stored =
-      co_await context.catalog.UpdateRecording(recording_id, write_tombstone);
+      co_await UpdateConfirmedRecording(context, recording_id, write_tombstone);
   if (!stored) co_return stored.GetError();
   SendRecordCopies(context, *stored);
   co_return kOk;

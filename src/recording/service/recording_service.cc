@@ -84,6 +84,20 @@ struct RecordingService::Components {
                   std::move(callback));
   }
 
+  // Likewise, but `create_task` runs after `ConfirmBeforeRead`, so it must own its arguments.
+  template <typename T, typename Function>
+  void RunRead(const RecordingId& recording_id, Callback<T> callback, Function create_task) {
+    RunRequest(recording_id, std::move(callback),
+               [&] { return ConfirmAndRead<T>(recording_id, create_task); });
+  }
+
+  template <typename T>
+  Task<Result<T>> ConfirmAndRead(RecordingId recording_id, std::function<Task<Result<T>>()> create_task) {
+    const Status status = co_await ConfirmBeforeRead(context, recording_id);
+    if (!status) co_return status.GetError();
+    co_return co_await create_task();
+  }
+
   RecordingObserver observer;
   RecordingContext context;
   RepairContext repair_context;
@@ -163,7 +177,7 @@ Task<Result<ActiveRecord>> RecordingService::ReadActiveRecord(CallId call_id) {
 
 Task<Result<StoredRecording>> RecordingService::UpdateRecord(RecordingId recording_id,
                                                              RecordingCatalog::Mutation mutation) {
-  return components_->context.catalog.UpdateRecording(std::move(recording_id), std::move(mutation));
+  return UpdateConfirmedRecording(components_->context, std::move(recording_id), std::move(mutation));
 }
 
 Task<Result<RecordingService::LastActivity>> RecordingService::FindLastActivityTime(
@@ -238,37 +252,37 @@ void RecordingService::ListRecordings(RecordingQuery query, Callback<RecordingPa
 }
 
 void RecordingService::CheckExistence(const RecordingId& recording_id, Callback<std::monostate> callback) {
-  components_->RunRequest<StoredRecording>(
+  components_->RunRead<StoredRecording>(
       recording_id,
       [recording_id, callback = std::move(callback)](const Result<StoredRecording>& stored) {
         if (!stored) return callback(stored.GetError());
         callback(stored->record.deletion_time ? Status(CreateNotFoundError(recording_id)) : kOk);
       },
-      [&] { return components_->context.catalog.ReadRecording(recording_id); });
+      [=, this] { return components_->context.catalog.ReadRecording(recording_id); });
 }
 
 void RecordingService::GetRecording(const RecordingId& recording_id, Callback<RecordingTimeline> callback) {
-  components_->RunRequest(recording_id, std::move(callback), [&] {
+  components_->RunRead(recording_id, std::move(callback), [=, this] {
     return components_->reader.ReadTimeline(recording_id, UnreachableSegments::kFail);
   });
 }
 
 void RecordingService::GetReachablePart(const RecordingId& recording_id,
                                         Callback<RecordingTimeline> callback) {
-  components_->RunRequest(recording_id, std::move(callback), [&] {
+  components_->RunRead(recording_id, std::move(callback), [=, this] {
     return components_->reader.ReadTimeline(recording_id, UnreachableSegments::kMarkAsGap);
   });
 }
 
 void RecordingService::GetTimelineEntries(const RecordingId& recording_id, UnreachableSegments unreachable,
                                           Callback<RecordingTimeline> callback) {
-  components_->RunRequest(recording_id, std::move(callback),
-                          [&] { return components_->reader.ReadEntries(recording_id, unreachable); });
+  components_->RunRead(recording_id, std::move(callback),
+                       [=, this] { return components_->reader.ReadEntries(recording_id, unreachable); });
 }
 
 void RecordingService::ListSegments(const RecordingId& recording_id, uint64_t first_index, uint32_t max_count,
                                     Callback<std::vector<TimelineSegment>> callback) {
-  components_->RunRequest(recording_id, std::move(callback), [&] {
+  components_->RunRead(recording_id, std::move(callback), [=, this] {
     return components_->reader.ListSegments(recording_id, first_index, max_count);
   });
 }
@@ -283,14 +297,15 @@ void RecordingService::ReadSegment(const RecordingId& recording_id, uint64_t seg
 
 void RecordingService::ReadStoredSegment(const RecordingId& recording_id, uint64_t segment_index,
                                          Callback<Segment> callback) {
-  components_->RunRequest(recording_id, std::move(callback),
-                          [&] { return components_->reader.ReadSavedSegment(recording_id, segment_index); });
+  components_->RunRead(recording_id, std::move(callback), [=, this] {
+    return components_->reader.ReadSavedSegment(recording_id, segment_index);
+  });
 }
 
 void RecordingService::VerifyRecording(const RecordingId& recording_id,
                                        Callback<VerificationReport> callback) {
-  components_->RunRequest(recording_id, std::move(callback),
-                          [&] { return components_->reader.VerifyCopies(recording_id); });
+  components_->RunRead(recording_id, std::move(callback),
+                       [=, this] { return components_->reader.VerifyCopies(recording_id); });
 }
 
 }  // namespace ronde

@@ -354,6 +354,121 @@ TEST_F(RestoreTest, DiskImageOfAnyAgeDoesNotReturnDeletedRecording) {
   EXPECT_EQ(cluster.GetDisk(index).TakeSnapshot(), image);
 }
 
+TEST_F(RestoreTest, UpdateSeesLedgersThatTheBackupLacks) {
+  const RecordingId id = cluster.StartRecording(0);
+  backup = cluster.SaveBackup();
+  RecordVideo(id);
+  cluster.RestoreBackup(backup);
+  std::set<size_t> ledger_counts;
+  const auto update = cluster.GetService(0).UpdateRecord(id, [&](RecordingRecord& record) {
+    ledger_counts.insert(record.ledgers.size());
+    return RecordingCatalog::Change::kNone;
+  });
+  world.RunFor(1s);
+  EXPECT_FALSE(ledger_counts.contains(0));
+}
+
+TEST_F(RestoreTest, SavedLedgerReplacesMarkerWithItsNumber) {
+  const RecordingId id = cluster.StartRecording(0);
+  backup = cluster.SaveBackup();
+  RecordVideo(id);
+  const RecordingTimeline expected = *GetTimeline(id);
+  cluster.RestoreBackup(backup);
+  const WallTime now = cluster.GetNode(0).host.GetWallTime();
+  cluster.EditRecord(id, [&](RecordingRecord& record) { record.MarkMissingEncoder(now, now); });
+  world.RunFor(10s);
+  cluster.StopRecording(0, id);
+  ExpectRecordingKept(expected);
+  EXPECT_THAT(GetGapReasons(*GetTimeline(id)), testing::ElementsAre(GapReason::kNoEncoder));
+}
+
+TEST_F(RestoreTest, RequestsAreUnavailableUntilLostRecordingHasReturned) {
+  const RecordingId id = CreateStoppedRecording().summary.id;
+  cluster.RestoreBackup(backup);
+  const auto expect_no_final_error = [](const auto& result) {
+    EXPECT_TRUE(result || result.GetError().code == ErrorCode::kUnavailable);
+  };
+  expect_no_final_error(GetTimeline(id));
+  expect_no_final_error(CallService<RecordingSummary>(&RecordingService::StopRecording, id));
+  expect_no_final_error(CallService<std::monostate>(&RecordingService::DeleteRecording, id));
+  world.RunFor(20s);
+  EXPECT_TRUE(CallService<std::monostate>(&RecordingService::DeleteRecording, id));
+  ExpectDeleted(CreateRecordingId("unknown", {}, 1));
+}
+
+TEST_F(RestoreTest, FirstTimelineHasLedgersThatTheBackupLacks) {
+  const RecordingId id = cluster.StartRecording(0);
+  backup = cluster.SaveBackup();
+  RecordVideo(id);
+  const RecordingTimeline expected = *GetTimeline(id);
+  cluster.RestoreBackup(backup);
+  world.RunFor(100ms);
+  ExpectRecordingKept(expected);
+}
+
+TEST_F(RestoreTest, WaitForMeetingDoesNotBecomeGap) {
+  for (const auto member : {&RecordingRecord::video_start_time, &RecordingRecord::meeting_time}) {
+    const RecordingId id = cluster.StartRecording(0);
+    backup = cluster.SaveBackup();
+    world.RunFor(15s);
+    const auto update = cluster.GetService(0).UpdateRecord(id, [&](RecordingRecord& record) {
+      record.*member = cluster.GetNode(0).host.GetWallTime();
+      return RecordingCatalog::Change::kWrite;
+    });
+    RecordVideo(id);
+    cluster.StopRecording(0, id);
+    world.RunFor(1s);
+    const std::vector<GapReason> expected_reasons = GetGapReasons(*GetTimeline(id));
+    cluster.RestoreBackup(backup);
+    world.RunFor(10s);
+    EXPECT_EQ(GetGapReasons(*GetTimeline(id)), expected_reasons);
+  }
+}
+
+TEST_F(RestoreTest, KeepsWaitingRecordingOfRelease020) {
+  const WallTime now = cluster.GetNode(0).host.GetWallTime();
+  const RecordingId id = CreateRecordingId("call", now, 1);
+  ASSERT_TRUE(world.GetMetadataService().ApplyTransaction(
+      {.writes = {{GetRecordKey(id), EncodeRecord({.start_time = now, .armed_time = now})},
+                  {std::string(kActivePrefix) + "call", id}}}));
+  world.RunFor(12s);
+  cluster.RestoreBackup(backup);
+  world.RunFor(5s);
+  EXPECT_TRUE(ReadActiveRecord()->recording);
+}
+
+// The parameter says whether each node restarts with an empty disk.
+class RecordCopyRepairTest : public RestoreTest, public testing::WithParamInterface<bool> {
+ protected:
+  void WipeHoldersInSequence() {
+    world.RunFor(1s);
+    for (const size_t index : ListUsedNodes()) {
+      cluster.KillNode(index);
+      cluster.GetDisk(index).Wipe();
+      if (GetParam()) cluster.RestartNode(index);
+      world.RunFor(10s);
+      EXPECT_GE(ListUsedNodes().size(), kReplicaCount);
+    }
+    cluster.RestoreBackup(backup);
+    world.RunFor(30s);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Restarts, RecordCopyRepairTest, testing::Bool());
+
+TEST_P(RecordCopyRepairTest, KeepsWaitingRecording) {
+  cluster.StartRecording(0);
+  WipeHoldersInSequence();
+  EXPECT_TRUE(ReadActiveRecord()->recording);
+}
+
+TEST_P(RecordCopyRepairTest, KeepsDeletion) {
+  const RecordingId id = CreateStoppedRecording().summary.id;
+  backup = cluster.SaveBackup();
+  DeleteRecording(id);
+  WipeHoldersInSequence();
+  ExpectDeleted(id);
+}
+
 // The parameter says whether release 0.2.0 removed the tombstone.
 class DiskImageTest : public RestoreTest, public testing::WithParamInterface<bool> {};
 INSTANTIATE_TEST_SUITE_P(Releases, DiskImageTest, testing::Bool());
@@ -399,6 +514,36 @@ TEST(UploadRestoreTest, KeepsEveryLedgerOfRecordingWhoseReplicasWereDropped) {
   cluster.GetWorld().RunFor(20s);
   ExpectSegmentsKept(expected.segments, cluster.GetTimeline(0, id));
   cluster.ExpectValidTimeline(0, expected);
+}
+
+TEST(UploadRestoreTest, UploadsLedgerThatReturnsAfterReplicasWereDropped) {
+  RecordingCluster cluster(3, 1, {}, UploadConfig{.should_drop_replicas = true, .drop_delay = 0s});
+  simulation::SimulatedWorld& world = cluster.GetWorld();
+  const RecordingId id = cluster.StartRecording(0);
+  for (int ledger_count = 0; ledger_count < 2; ++ledger_count) {
+    cluster.StartEncoder(0, id);
+    world.RunFor(5s);
+    cluster.StopEncoders(0);
+    world.RunFor(1s);
+  }
+  const RecordingTimeline expected = cluster.GetTimeline(0, id);
+  cluster.RestoreBackup(cluster.SaveBackup());
+  // The record of an earlier backup is stopped, and its write starts the upload before any node has merged
+  // its copy.
+  cluster.EditRecord(id, [&](RecordingRecord& record) {
+    record.ledgers.pop_back();
+    record.SetStopTime(cluster.GetNode(0).host.GetWallTime(), StopReason::kCatalogRestored);
+  });
+  world.RunFor(100ms);
+  const auto update = cluster.GetService(0).UpdateRecord(
+      id, [](RecordingRecord&) { return RecordingCatalog::Change::kWrite; });
+  world.RunFor(20s);
+  const RecordingTimeline timeline = cluster.GetTimeline(0, id);
+  ExpectSegmentsKept(expected.segments, timeline);
+  cluster.ExpectValidTimeline(0, timeline);
+  EXPECT_EQ(timeline.summary.uploaded_copy.value().attempt, 2);
+  EXPECT_EQ(timeline.summary.uploaded_copy->segment_count, expected.segments.size());
+  EXPECT_THAT(cluster.ReadLedgerFiles(0), IsEmpty());
 }
 
 TEST(FindEndIndexTest, PassesHoleThatIsLongerThanOneRead) {

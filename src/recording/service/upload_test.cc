@@ -105,6 +105,18 @@ TEST_F(UploadTest, ManifestDescribesFileAndItsLoss) {
   EXPECT_EQ(cluster.GetTimeline(3, id).summary.uploaded_copy.value().byte_count, video.size());
 }
 
+TEST_F(UploadTest, OneNodeCountsEachPendingUploadAfterRepair) {
+  bucket.is_available = false;
+  constexpr size_t kRecordingCount = 30;
+  for (size_t index = 0; index < kRecordingCount; ++index) RecordCall("call-" + std::to_string(index));
+  cluster.KillNode(kNodeCount - 1);
+  world.RunFor(30s);
+  size_t pending_count = 0;
+  for (size_t index = 0; index + 1 < kNodeCount; ++index)
+    pending_count += cluster.GetService(index).CountPendingUploads();
+  EXPECT_EQ(pending_count, kRecordingCount);
+}
+
 TEST_F(UploadTest, KeepsReplicasWhileStoreIsDownAndBacksOff) {
   bucket.is_available = false;
   StopRecording();

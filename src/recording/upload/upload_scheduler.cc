@@ -122,9 +122,11 @@ void UploadScheduler::HandleRecord(const StoredRecording& recording, bool has_le
   auto entry = jobs_.find(recording.id);
   if (entry != jobs_.end() && entry->second.is_running) {
     entry->second.has_new_work = has_work;
+    if (has_work) entry->second.rank = ComputeRank(recording);
   } else if (has_work) {
     const size_t rank = ComputeRank(recording);
-    if (entry != jobs_.end() && entry->second.rank <= rank) return;
+    // A new replica can rank before this node, whose job then keeps its due time.
+    if (entry != jobs_.end() && std::exchange(entry->second.rank, rank) <= rank) return;
     Job& job = jobs_.try_emplace(recording.id, Job{.start_time = record.start_time}).first->second;
     job.rank = rank;
     SetDueTime(recording.id, job,
@@ -244,7 +246,9 @@ Task<Result<uint32_t>> UploadScheduler::FindUnusedAttempt(StoredRecording record
 
 Task<Status> UploadScheduler::DeleteEarlierAttempts(StoredRecording recording) {
   const UploadState& upload = *recording.record.upload;
-  for (uint32_t attempt = 1; attempt < upload.copy->attempt; ++attempt) {
+  // An earlier attempt can have the only synced copy of the segments whose replicas were dropped.
+  const uint32_t end_attempt = recording.record.HasDroppedReplicas() ? 0 : upload.copy->attempt;
+  for (uint32_t attempt = 1; attempt < end_attempt; ++attempt) {
     if (MayLackAttempts(recording.record)) {
       const ObjectKeys keys(recording.id, upload, attempt);
       const Result<std::optional<uint64_t>> segment_count = co_await CountIndexedSegments(context_, keys);
@@ -302,8 +306,12 @@ Task<Result<StoredRecording>> UploadScheduler::UploadRecording(StoredRecording r
     if (record.upload && record.upload->copy && record.upload->copy->attempt == attempt) return Change::kNone;
     if (!has_claim(record)) return conflict;
     record.upload->uploader.reset();
-    // Writing a tombstone has its objects deleted again. The copy for which replicas were dropped stays.
-    if (copy && !record.deletion_time && !record.AreReplicasDropped()) {
+    // The copy for which replicas were dropped is replaced only by one that was read from it.
+    const bool can_replace_copy = !record.HasDroppedReplicas() ||
+                                  (claimed->record.HasDroppedReplicas() && !record.AreReplicasDropped() &&
+                                   claimed->record.upload->copy->attempt == record.upload->copy->attempt);
+    // Writing a tombstone has its objects deleted again.
+    if (copy && !record.deletion_time && can_replace_copy) {
       record.upload->copy = *copy;
       record.upload->is_announced = false;
     }

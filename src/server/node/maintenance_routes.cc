@@ -135,8 +135,13 @@ class MaintenanceRoutes {
       node = record->identity;
     }
     DrainState state = DrainState::kNone;
-    for (const MetadataEntry& entry : response->reads.at(1))
-      state = DecodeDrainRecord(entry).value_or(DrainRecord()).state;
+    for (const MetadataEntry& entry : response->reads.at(1)) {
+      const DrainRecord record = DecodeDrainRecord(entry).value_or(DrainRecord());
+      // The node may have registered again after the backup.
+      if (GetGeneration(record.node.incarnation) >=
+          GetGeneration(context_.membership.GetSelf().identity.incarnation))
+        state = record.state;
+    }
     const auto respond = [=](const boost::json::value& remaining) {
       responder(MakeJsonResponse({{"node_id", ToInteger(node_id)},
                                   {"state", GetStateName(node.has_value(), state)},
