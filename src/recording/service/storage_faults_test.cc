@@ -312,7 +312,10 @@ TEST_F(StorageFaultTest, OldDiskDoesNotRestoreRecordingWhoseTombstoneIsGone) {
   world.RunFor(30s);
   ASSERT_THAT(world.GetMetadataService().ReadRange({GetRecordKey(id)}), IsEmpty());
   RestartWithDisk(replicas[0], old_disk);
-  world.RunFor(10s);
+  // The node's own check finds the tombstone, before `RecordCopyRepair` sends it.
+  world.RunFor(4s);
+  EXPECT_THAT(cluster.ReadLedgerFiles(replicas[0]), IsEmpty());
+  world.RunFor(6s);
   EXPECT_THAT(world.GetMetadataService().ReadRange({GetRecordKey(id)}), IsEmpty());
   EXPECT_THAT(cluster.ReadLedgerFiles(replicas[0]), IsEmpty());
 }
