@@ -87,6 +87,58 @@ TEST_F(WebhookTest, ReplacementKeepsItsReasonAndOrderThroughADrain) {
                           "participant.joined alice"));
 }
 
+// While etcd and the controller are down, each identity uses two nodes, in the opposite order of the other.
+class UnreportedStayTest : public ApiTest {
+ protected:
+  UnreportedStayTest() { api_node_index_ = node_indexes_[1]; }
+
+  void StartOutage() {
+    world_.RunFor(3s);
+    world_.GetMetadataService().SetAvailable(false);
+    cluster_.KillNode(node_indexes_[0]);
+  }
+  void EndOutage() {
+    world_.RunFor(6s);
+    world_.GetMetadataService().SetAvailable(true);
+    world_.RunFor(10s);
+  }
+
+  const std::vector<int> node_indexes_ = RankNodeIndexes(kNodeCount);
+  ScriptedParticipant& alice_ = Join("alice", node_indexes_[2]);
+  ScriptedParticipant& bob_ = Join("bob", node_indexes_[3]);
+};
+
+TEST_F(UnreportedStayTest, LeaveOfResumedConnectionRepeatsNoStay) {
+  StartOutage();
+  for (ScriptedParticipant* participant : {&alice_, &bob_}) {
+    const int first_index = participant->node_index;
+    participant->Connect(node_indexes_[2] + node_indexes_[3] - first_index);
+    world_.RunFor(1s);
+    participant->SendMessage(R"({"type": "leave"})");
+    world_.RunFor(200ms);
+    participant->Connect(first_index, /*uses_join_token=*/true);
+  }
+  EndOutage();
+  EXPECT_THAT(DescribeEvents(events_), testing::Contains(testing::StartsWith("participant.joined")).Times(4));
+}
+
+TEST_F(UnreportedStayTest, LostStayEndsBeforeItsSuccessor) {
+  StartOutage();
+  for (const int rank : {2, 3}) {
+    ScriptedParticipant& guest = Join(fmt::format("guest{}", rank), node_indexes_[rank]);
+    guest.Connect(node_indexes_[5 - rank], /*uses_join_token=*/true);
+    world_.RunFor(1s);
+    guest.SendMessage(R"({"type": "leave"})");
+  }
+  EndOutage();
+  const auto count_events = [&](std::string_view type) {
+    return std::ranges::count_if(
+        events_, [&](const json::value& event) { return event.at("type").as_string() == type; });
+  };
+  ASSERT_EQ(count_events("participant.joined"), 6);
+  ExpectKnownIssue("FIX-96", count_events("participant.left") == 4);
+}
+
 // A node without a part in the call has failed, and cannot be revoked.
 class WaitingWebhookTest : public ApiTest {
  protected:

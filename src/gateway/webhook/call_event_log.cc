@@ -102,13 +102,19 @@ void CallEventLog::FinishReplay() {
 
 void CallEventLog::ApplyReport(std::span<const Participant> participants,
                                std::span<const Departure> departures) {
+  // A later connection of a participant whose stay has ended in the log is no other stay.
+  const auto is_unreported_leave = [this](const Participant& participant, DepartureReason reason) {
+    return reason == DepartureReason::kLeft && !participant.is_dialling &&
+           std::ranges::none_of(state_.departed_generations,
+                                [&](const auto& entry) { return entry.first == participant.id; });
+  };
   for (const Participant& participant : participants) {
     if (participant.is_dialling) continue;
     for (const Departure& departure : departures) {
       const Participant& previous = departure.participant;
-      if (departure.reason != DepartureReason::kLeft || previous.is_dialling ||
-          previous.id == participant.id || previous.identity != participant.identity ||
-          previous.join_time > participant.join_time || participant.HasJoinedBefore(previous))
+      if (previous.id == participant.id || previous.identity != participant.identity ||
+          previous.join_time > participant.join_time || participant.HasJoinedBefore(previous) ||
+          !is_unreported_leave(previous, departure.reason))
         continue;
       // A short stay of the same identity, which no earlier report had.
       RemovePredecessor(previous, departures);
@@ -120,7 +126,7 @@ void CallEventLog::ApplyReport(std::span<const Participant> participants,
   for (const auto& [participant, reason, time, is_unadmitted] : departures) {
     ConfirmReplacement(participant, reason);
     // A stay can be shorter than the time to the next report that a controller answers.
-    if (reason == DepartureReason::kLeft && !participant.is_dialling) {
+    if (is_unreported_leave(participant, reason)) {
       RemovePredecessor(participant, departures);
       AddParticipant(participant);
     }
