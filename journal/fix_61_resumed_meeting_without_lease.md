@@ -7,7 +7,8 @@ controller's node was cut from the monitors. A newcomer joined, and the particip
 
 **Partly fixed.** [FIX-63](fix_63_unreported_composite_without_lease.md)'s fix reports the loss as `no_encoder` and `incomplete`. The speech is still lost.
 
-**Considered, not tried.** Reverting CORE-41's fix records a participant who is told `recording: false`. Keeping the composite running without its audio subscriptions needs an update that is
-valid without authority and never starts a rendition.
+**Failed attempt.** A controller without authority took only the audio inputs from the composite, and restored them with a request that never starts a rendition. The test still lost the speech,
+so it was undone. A paused controller now regains its lease while etcd is down, and a controller with authority also stops a composite that nothing demands. A fix must suspend the writer in that case
+too, while a newcomer's room may need the same composite. Reverting CORE-41's fix instead would record a participant who is told `recording: false`.
 
 **Test.** `UnrecordedNewcomerTest.DoesNotInterruptRecordingOfResumedMeeting` has the loss as an expected failure, and asserts that it is reported. Without the newcomer, the speech is recorded.
