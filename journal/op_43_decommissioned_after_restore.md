@@ -8,4 +8,4 @@ A model tester found it on real processes. That state permits wiping the disk.
 
 **Cost.** A restore loses the proof of every earlier decommission. A node that left after the backup is `failed`, since no live node stores its exit; the tester's case expects `decommissioned` there, and still reports that.
 
-**Test.** `ClusterStatusTest.DecommissionOfEarlierGenerationIsReportedAsStop`.
+**Test.** `ClusterStatusTest.DecommissionOfEarlierGenerationIsReportedAsStop`. `DecommissionAfterTheBackupIsNoFailure` is expected to fail.

@@ -1,4 +1,6 @@
+#include "cluster/membership/known_node.h"
 #include "cluster/membership/membership_keys.h"
+#include "testing/known_issue.h"
 #include "tests/integration/api_test_support.h"
 
 namespace ronde::tools {
@@ -16,20 +18,33 @@ class ClusterStatusTest : public ApiTest {
       states.emplace_back(node.at("state").as_string());
     return states;
   }
+
+  void DecommissionAndRestore(MetadataTransaction restore) {
+    RequestJson("POST", "/v1/nodes/4/decommission");
+    world_.RunFor(4s);
+    ASSERT_EQ(ListStates().at(4), "decommissioned");
+    restore.writes.push_back({std::string(kClusterGenerationKey), "1"});
+    for (int index = 0; index < 4; ++index) {
+      cluster_.KillNode(index);
+      restore.writes.push_back({GetNodeKey(static_cast<NodeId>(index))});
+    }
+    ASSERT_TRUE(world_.GetMetadataService().ApplyTransaction(restore));
+    for (int index = 0; index < 4; ++index) ASSERT_TRUE(cluster_.RestartNode(index, EventDisk::kKept));
+    world_.RunFor(5s);
+  }
 };
 
+TEST_F(ClusterStatusTest, DecommissionAfterTheBackupIsNoFailure) {
+  MetadataTransaction restore;
+  for (const MetadataEntry& entry : world_.GetMetadataService().ReadRange({GetKnownNodeKey(NodeId{4})}))
+    restore.writes.push_back({entry.key, entry.value});
+  ASSERT_EQ(restore.writes.size(), 1);
+  DecommissionAndRestore(restore);
+  ExpectKnownIssue("OP-43", ListStates().at(4) != "failed");
+}
+
 TEST_F(ClusterStatusTest, DecommissionOfEarlierGenerationIsReportedAsStop) {
-  RequestJson("POST", "/v1/nodes/4/decommission");
-  world_.RunFor(4s);
-  ASSERT_EQ(ListStates().at(4), "decommissioned");
-  MetadataTransaction restore{.writes = {{std::string(kClusterGenerationKey), "1"}}};
-  for (int index = 0; index < 4; ++index) {
-    cluster_.KillNode(index);
-    restore.writes.push_back({GetNodeKey(static_cast<NodeId>(index))});
-  }
-  ASSERT_TRUE(world_.GetMetadataService().ApplyTransaction(restore));
-  for (int index = 0; index < 4; ++index) ASSERT_TRUE(cluster_.RestartNode(index, EventDisk::kKept));
-  world_.RunFor(5s);
+  DecommissionAndRestore({});
   EXPECT_EQ(ListStates().at(4), "stopped");
   EXPECT_EQ(RequestJson("GET", "/v1/nodes/4/maintenance").at("state"), "stopped");
 }
