@@ -52,11 +52,13 @@ void MeetingTracker::HandleDeparture(const Departure& departure, WallTime now) {
   const Participant& participant = departure.participant;
   if (departure.reason == DepartureReason::kReplaced) return;
   const WallTime time = std::min(departure.time.value_or(now), now);
-  const bool was_seen = presences_.erase(participant.identity) > 0;
+  const auto presence = presences_.extract(participant.identity);
+  const bool was_seen = !presence.empty();
   WallTime& leave_time = leave_times_[participant.identity];
   leave_time = std::max(leave_time, time);
   if (was_seen) last_leave_time_ = std::max(last_leave_time_, time);
   if (participant.is_unconfirmed) return;
+  if (was_seen && presence.mapped().last_seen_time > time) CorrectLastPresenceTime();
   if (departure.reason == DepartureReason::kRemoved || departure.reason == DepartureReason::kCallEnded) {
     // An attempt of someone who was refused is not a meeting.
     if (was_seen && IsOccupied()) last_presence_time_ = std::max(last_presence_time_, time);
@@ -67,6 +69,16 @@ void MeetingTracker::HandleDeparture(const Departure& departure, WallTime now) {
   AddPresence(participant, time);
   last_leave_time_ = std::max(last_leave_time_, time);
   AddDepartedVideo(participant);
+}
+
+void MeetingTracker::CorrectLastPresenceTime() {
+  if (!IsOccupied()) return;
+  // `presences_` can lack participants until their edge's next report. The lower bound keeps a join in that
+  // interval from beginning a new meeting.
+  WallTime time =
+      std::max({interval_.first_join_time, last_leave_time_, last_occupied_time_ - kResumeGracePeriod});
+  for (const auto& [identity, presence] : presences_) time = std::max(time, presence.last_seen_time);
+  last_presence_time_ = std::min(last_presence_time_, time);
 }
 
 void MeetingTracker::HandleLateLoss(const Departure& loss, WallTime now) {

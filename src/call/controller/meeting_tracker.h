@@ -70,6 +70,8 @@ class MeetingTracker {
     std::optional<WallTime> loss_time;  // As reported by the edge.
   };
 
+  // A report is dated by its processing, which a pause of this node can delay beyond a participant's leave.
+  void CorrectLastPresenceTime();
   // See `EdgeReport::unreported_losses`.
   void HandleLateLoss(const Departure& loss, WallTime now);
   bool HasLeft(const Participant& participant) const;
