@@ -10,8 +10,11 @@ grace period, not at the takeover. So a later start or newcomer belongs to the n
 
 **Rejected.** As a `Departure`, a loss would end the stay at once under a controller of 0.2.0. A note from every edge without a controller would let a node that was paused use up a waiting recording.
 
-**Limits.** The losses are only in the edge's memory, at most 1,000 per call, and a successor of 0.2.0 ignores them. `health` stays `ok` until a controller runs.
+**Limits.** The losses are only in the edge's memory, at most 1,000 per call, and a successor of 0.2.0 ignores them.
+
+**Open.** The `health` of a recording that starts in this outage stays `ok` until a controller runs. It has no writer whose failure would show, and `HealthProbe` ignores a failed query of the controller.
+No fix was attempted. Only the edges know whether the call has participants, so `not_saving` for each failed query would also flag the waiting recordings of empty calls.
 
 **Cost.** One appended field of `EdgeReport`.
 
-**Tests.** `UnreportedLossTest`.
+**Tests.** `UnreportedLossTest`, and the expected failure `KnownIssueTest.RecordingThatStartsWithoutAControllerIsReportedAsNotSaving`.
