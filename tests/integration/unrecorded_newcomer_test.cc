@@ -63,6 +63,8 @@ class UnrecordedNewcomerTest : public ApiTest {
   void ExpireControllerLease() {
     cluster_.SetNodePaused(controller_index_, true);
     world_.RunFor(1500ms);
+    // Restarted monitors grant no new lease without etcd. Host 0 leads etcd, and its restart would end the outage.
+    for (const int host_index : {1, 2, 3}) ASSERT_TRUE(cluster_.RestartControlHost(host_index));
     cluster_.SetNodePaused(controller_index_, false);
   }
 
@@ -92,6 +94,7 @@ TEST_F(UnrecordedNewcomerTest, IsNotRecordedUnderControllerWithoutLease) {
   world_.RunFor(100ms);
   EXPECT_EQ(newcomer.FindLastMessage("call").at("recording"), false);
   EXPECT_EQ(CountRecordedPackets(newcomer), 0);
+  EXPECT_EQ(RequestJson("GET", "/v1/cluster").at("cut_off_node_count"), 1);
 
   world_.GetMetadataService().SetAvailable(true);
   world_.RunFor(10s);

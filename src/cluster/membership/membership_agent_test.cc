@@ -203,16 +203,19 @@ TEST(MembershipAgentTest, KeepsLeaseThroughMonitorThatForwardsItsHeartbeats) {
 
 TEST(MembershipAgentTest, ForwardsHeartbeatsWhileMonitorThatRepliesCannotWithdrawItsVote) {
   MembershipTestCluster cluster(5);
-  const auto set_partitioned = [&](size_t monitor_index, bool is_partitioned) {
-    cluster.world.GetNetwork().SetPartitioned(cluster.nodes[0].host, cluster.monitors[monitor_index].host,
-                                              is_partitioned);
-  };
-  cluster.world.GetMetadataService().SetAvailable(false);
-  set_partitioned(0, true);
+  // A monitor starts a vote only while the store responds.
+  cluster.SetHeartbeatsBlocked({0}, true);
   cluster.RunFor(2s);
-  set_partitioned(0, false);
+  cluster.world.GetMetadataService().SetAvailable(false);
+  cluster.SetHeartbeatsBlocked({0}, false);
   cluster.RunFor(1s);
-  for (const size_t monitor_index : {1, 2}) set_partitioned(monitor_index, true);
+  for (const size_t index : {1, 2}) {
+    const simulation::SimulatedHost& host = cluster.monitors[index].host;
+    cluster.world.GetNetwork().SetPartitioned(cluster.nodes[0].host, host, true);
+    // With this delay, the lease expires if forwarding starts only at the reply timeout.
+    for (const auto& forwarder : cluster.monitors)
+      cluster.world.GetNetwork().SetConditions(forwarder.host, host, simulation::LinkConditions{.delay = 60ms});
+  }
   cluster.RunFor(3s);
   EXPECT_EQ(cluster.SumCounter("membership_lease_losses"), 0);
 }

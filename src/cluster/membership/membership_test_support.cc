@@ -122,6 +122,16 @@ void MembershipTestCluster::SetNodesIsolated(const std::set<size_t>& indices, bo
   }
 }
 
+void MembershipTestCluster::SetHeartbeatsBlocked(const std::set<size_t>& monitor_indices, bool is_blocked) {
+  for (const size_t index : monitor_indices) {
+    const simulation::SimulatedHost& host = monitors[index].host;
+    world.GetNetwork().SetPartitioned(nodes[0].host, host, is_blocked);
+    for (size_t other = 0; other < kMonitorCount; ++other) {
+      if (!monitor_indices.contains(other)) world.GetNetwork().SetBlocked(monitors[other].host, host, is_blocked);
+    }
+  }
+}
+
 void MembershipTestCluster::SetControlPlaneRunning(bool is_running) {
   world.GetMetadataService().SetAvailable(is_running);
   for (size_t index = 0; index < kMonitorCount; ++index) {

@@ -83,6 +83,20 @@ TEST(MonitorTest, DoesNotAccumulateVotesOfSuccessiveMinorities) {
   EXPECT_EQ(cluster.SumCounter("membership_lease_losses"), 0);
 }
 
+TEST(MonitorTest, WithdrawsVotesOfSuccessiveMinoritiesWithoutForwardedHeartbeats) {
+  MembershipTestCluster cluster(5);
+  for (size_t step = 0; step < 10; ++step) {
+    const uint64_t write_count = cluster.SumCounter("monitor_key_writes");
+    for (const bool is_blocked : {true, false}) {
+      cluster.SetHeartbeatsBlocked({step % 5, (step + 2) % 5}, is_blocked);
+      cluster.RunFor(is_blocked ? 2s : 300ms);
+    }
+    EXPECT_EQ(cluster.SumCounter("monitor_key_writes"), write_count + 2) << "step=" << step;
+  }
+  EXPECT_EQ(cluster.SumCounter("monitor_revocations"), 0);
+  EXPECT_EQ(cluster.SumCounter("membership_lease_losses"), 0);
+}
+
 TEST(MonitorTest, KeepsNodesThroughShortStallsAndPacketLoss) {
   MembershipTestCluster cluster(5);
   for (int round = 0; round < 20; ++round) {
@@ -199,13 +213,13 @@ TEST(MonitorTest, IgnoresDelayedVotesOfEarlierProcess) {
   cluster.RunFor(1s);
   for (const size_t index : {0, 1})
     network.SetConditions(voter, cluster.monitors[index].host, simulation::LinkConditions{.delay = 2s});
-  cluster.RunFor(300ms);
+  cluster.SetHeartbeatsBlocked({2}, true);
+  cluster.RunFor(kDetectionBound);
   cluster.CrashProcess(cluster.monitors[2]);
-  network.SetPartitioned(voter, cluster.nodes[0].host, false);
+  cluster.SetHeartbeatsBlocked({2}, false);
   cluster.StartMonitorWithStore(2, store.emplace(voter.GetMetadataStore()));
-  for (const size_t index : {0, 1}) {
-    network.SetPartitioned(cluster.monitors[index].host, cluster.nodes[0].host, true);
-  }
+  cluster.SetHeartbeatsBlocked({0, 1}, true);
+  for (const size_t index : {0, 1}) network.SetBlocked(voter, cluster.monitors[index].host, false);
   cluster.RunFor(4s);
   EXPECT_TRUE(cluster.IsInStore(identity));
   EXPECT_TRUE(cluster.HasLease(0));
@@ -217,6 +231,8 @@ TEST(MonitorTest, VoidsDelayedRevocationByWithdrawingVotes) {
   DelayRevocation(cluster, 5s);
   cluster.world.GetMetadataService().SetLatency(1ms);
   cluster.nodes[0].host.Resume();
+  // Later, the timeout of a store probe would rewrite the monitors' keys too.
+  EXPECT_TRUE(cluster.RunUntil([&] { return cluster.HasLease(0); }, 2 * kHeartbeatInterval));
   cluster.RunFor(10s);
   EXPECT_TRUE(cluster.IsInStore(identity));
   EXPECT_TRUE(cluster.HasLease(0));
