@@ -38,3 +38,30 @@ A model that wrote none of these changes compared each test, helper and checker 
 | Mutants `old_disk_answer`, `recording_failover` | Follow the rewritten lines | The same mutations |
 | `scripts/test`, `cluster.js`, `sdk_large_call.test.js`, `sdk_phone.test.js`, `sdk_reconnect.test.js`, `sdk_discarded_frames.test.js` | More assertions, codecs and suites | Stricter. `client_faults` and `timing` do not gate, and did not run by default before. |
 | `synthetic_client_test.cc`, `overload_control_test.cc`, `audio_ingress_test.cc`, `controller_service_test.cc`, `device_streams_test.cc`, `record_merge_test.cc`, `recording_service_test.cc`, `unsaved_tail_test.cc`, `sip_entry_test.cc`, `room_dialogs.test.js`, and the helpers | Signatures, includes and new options | No assertion changed |
+
+## Changes since commit 92365bde
+
+Another model reviewer, which wrote none of these changes, compared them with that commit. It also read unchanged tests whose fault needed
+the monitors' old votes ([3.3](known_3_3_node_without_lease_or_revocation.md)). A mutant here is a build without one safeguard.
+
+| Test or check | Change | Verdict |
+|---|---|---|
+| `MonitorTest.WithholdsLeaseWhileRevocationMayStillBeApplied`, `GrantsNothingAfterRestartUntilEarlierVotesAreVoid` | etcd becomes slow 490 ms into the pause | As strict: their mutants fail. |
+| `MonitorTest.VoidsDelayedRevocationByWithdrawingVotes` | The same | **Looser, restored.** It passed without withdrawal, since a failed probe rewrites the key too. The lease must now return within two heartbeats. |
+| `MonitorTest.IgnoresDelayedVotesOfEarlierProcess` | None, but forwarded heartbeats prevent its votes | **Restored.** It passed with votes that never expire. It now blocks forwarding, and that mutant fails. |
+| `MonitorTest.DoesNotAccumulateVotesOfSuccessiveMinorities` | The same | **Restored** as a second test, `WithdrawsVotesOfSuccessiveMinoritiesWithoutForwardedHeartbeats`, which counts the withdrawals. |
+| `MembershipAgentTest.ForwardsHeartbeatsWhileMonitorThatRepliesCannotWithdrawItsVote` | None, but no vote starts without etcd | **Restored.** Its mutant passed. The vote now precedes the outage, forwarding has a delay of 60 ms, and the mutant fails. |
+| Five tests that call `ExpireControllerLease` | None, but the controller regained its lease | **Looser, restored**: three monitors restart during the pause, and one test asserts that a node is cut off. FIX-61 also shows without any pause. |
+| `RecordingOutageTest.ReportsWriterThatHasLostItsLease` | etcd fails 490 ms into the pause | As strict: it still asserts the fault in each of 10 s, and `incomplete`. |
+| Ten known-issue workloads that became regressions | Name and comment | The same seeds and events. Each fails at 92365bde, and nine fail without their own fix. |
+| The tenth, `handover_lowers_phone_estimate.toml` | The same | **It passes without the fix of 5.9. Restored** as `drain_holds_phone_estimate.toml`, which fails in 17 of 60 seeds without the fix, and in 5 of those with it. |
+| Known-issue workloads 5.6, 5.7 and 5.10 | New seeds | Each violates `resume` at 92365bde and now. The old seeds are among those regressions. 5.7 now names another cause. |
+| `NodeConnectorTest.DoublesHandshakeTimeoutAsSdkDoes`, and `NodeConnector` | Eight paused nodes instead of six; four handshakes after a timeout | As strict: the same time bounds. The load generator mirrors the SDK, and the case of six nodes has a lower limit. |
+| The load generator's `VideoSender` | Pauses for 500 ms after a keyframe fills its pacer | Less load in that state. The ten regressions also pass without the pause. No checker rule changed. |
+| `UploadTest`, `ObjectDeletionTest`, `UploadRestoreTest`, `RandomOperationTest`, `object_store.js` | A drop delay of 0 or 1 s | As strict: they keep the early drop, and `DelayedDropTest` has the default. `RandomOperationTest` also passed its 40 seeds with 60 s. |
+| The tester's script for LEAK-17 | Waits 90 s instead of 30 s for the drop | As strict: that wait is setup, and keeps 30 s beyond the new delay. The copy passes, and reports three faults on 0.2.0. |
+| `BacklogHolderTest` | Frame counts instead of durations | Stricter by one frame |
+| `FrameAssemblerTest.StartsAtH264IntraPictureOnlyIfIdrPicturesAreOverdue` | Starts at the 600th picture after an IDR picture instead of the first | As exact. The later start is a cost of FIX-91 and FIX-92. |
+| Expected failures CORE-36, CORE-41, FIX-35, FIX-46, FIX-62, FIX-64, LEAK-15, AUDIO-4, 1.4, 2.3 | Assert the promise | Stricter. CORE-36 and the last four keep an expected failure for a narrower case. |
+| `OldDiskDoesNotRestoreRecordingWhoseTombstoneIsGone` | An earlier assertion too | Stricter |
+| `failover_reserve_test.cc`, `recorded_meeting_test.cc`, `settings_restore_test.cc`, `webhook_test.cc`, the browser tests and their helpers | Extracted helpers and new options | No other assertion or default changed |

@@ -12,7 +12,8 @@ summed to 9 before this fix and that of [5.16](known_5_16_lost_speech_on_phone.m
 **Cost.** A link that really slows down at that moment is sent too much for 2.5 s. Behind a real limit of 300 kbps on a busy machine, Chromium
 committed 1.6 to 4.1 s after `joined` (3 runs, with the fix of 5.16) instead of 1.6 to 2.0 s (6 runs). Its freeze was 2.2 to 3.2 s instead of 2.4 to 3.4 s.
 
-**Test.** `tests/faults/regressions/handover_lowers_phone_estimate.toml`.
+**Tests.** `tests/faults/regressions/drain_holds_phone_estimate.toml` fails without the fix. `handover_lowers_phone_estimate.toml` has the first seed,
+which now passes without it too.
 
 **Still open.** An estimate that falls further, or is not measured again in time, still starts a transcode. The expected failure is
 `DrainStartsNoTranscodeForPhones` in `tests/integration/known_issue_figures_test.cc`.

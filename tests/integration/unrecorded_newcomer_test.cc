@@ -63,7 +63,8 @@ class UnrecordedNewcomerTest : public ApiTest {
   void ExpireControllerLease() {
     cluster_.SetNodePaused(controller_index_, true);
     world_.RunFor(1500ms);
-    // Restarted monitors grant no new lease without etcd. Host 0 leads etcd, and its restart would end the outage.
+    // Restarted monitors grant no new lease without etcd. Host 0 leads etcd, and its restart would end the
+    // outage.
     for (const int host_index : {1, 2, 3}) ASSERT_TRUE(cluster_.RestartControlHost(host_index));
     cluster_.SetNodePaused(controller_index_, false);
   }

@@ -214,7 +214,8 @@ TEST(MembershipAgentTest, ForwardsHeartbeatsWhileMonitorThatRepliesCannotWithdra
     cluster.world.GetNetwork().SetPartitioned(cluster.nodes[0].host, host, true);
     // With this delay, the lease expires if forwarding starts only at the reply timeout.
     for (const auto& forwarder : cluster.monitors)
-      cluster.world.GetNetwork().SetConditions(forwarder.host, host, simulation::LinkConditions{.delay = 60ms});
+      cluster.world.GetNetwork().SetConditions(forwarder.host, host,
+                                               simulation::LinkConditions{.delay = 60ms});
   }
   cluster.RunFor(3s);
   EXPECT_EQ(cluster.SumCounter("membership_lease_losses"), 0);

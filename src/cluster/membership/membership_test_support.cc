@@ -127,7 +127,8 @@ void MembershipTestCluster::SetHeartbeatsBlocked(const std::set<size_t>& monitor
     const simulation::SimulatedHost& host = monitors[index].host;
     world.GetNetwork().SetPartitioned(nodes[0].host, host, is_blocked);
     for (size_t other = 0; other < kMonitorCount; ++other) {
-      if (!monitor_indices.contains(other)) world.GetNetwork().SetBlocked(monitors[other].host, host, is_blocked);
+      if (!monitor_indices.contains(other))
+        world.GetNetwork().SetBlocked(monitors[other].host, host, is_blocked);
     }
   }
 }

@@ -40,8 +40,8 @@ class MembershipTestCluster {
   void StartMonitorWithStore(size_t index, MetadataStore& metadata_store);
   // Cuts the nodes from the other nodes, the monitors and the store.
   void SetNodesIsolated(const std::set<size_t>& indices, bool is_isolated);
-  // Cuts node 0 from the monitors at `monitor_indices`, and blocks the links that could forward its heartbeats
-  // to them, so they vote against it.
+  // Cuts node 0 from the monitors at `monitor_indices`, and blocks the links that could forward its
+  // heartbeats to them, so they vote against it.
   void SetHeartbeatsBlocked(const std::set<size_t>& monitor_indices, bool is_blocked);
   // Crashes or starts all monitors and the store.
   void SetControlPlaneRunning(bool is_running);
