@@ -28,4 +28,5 @@ faults, 61 had this violation before and none has now. Chromium and Firefox answ
 **Cost.** About 15 kbps each way for a presenter. A stall of 200 ms flags a static screen for 1.5 s. A sender that never answers keeps the bound of 6.5 s.
 
 No rule reaches 200 ms for that sender. With a static screen and no microphone, it may send nothing for 6 s between its consent checks, so the node receives the same packets from a live
-link as from a dead one. With a microphone, the earlier bound of 800 ms is possible, and has not been restored.
+link as from a dead one. With a microphone, the earlier bound of 800 ms is restored:
+`VideoPathTest.DetectsTheSilentMicrophoneOfASenderThatIgnoresLivenessChecks`. That was not run on real processes.

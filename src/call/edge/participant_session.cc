@@ -78,6 +78,7 @@ VideoIngress& ParticipantSession::AddVideoSource(int track_index, SourceKind kin
   Source& source = sources_by_track_[track_index] = {kind, is_enabled};
   source.video_ingress = std::make_unique<VideoIngress>(context_, std::move(video), *connection_, track_index,
                                                         observer_, [this] { AnnounceSources(); });
+  source.video_ingress->SetMicrophoneClock([this] { return last_audio_time_; });
   return *source.video_ingress;
 }
 
@@ -93,6 +94,7 @@ void ParticipantSession::AnnounceSources() {
   participant_.sources.clear();
   for (const auto& [track_index, source] : sources_by_track_) {
     if (source.video_ingress) source.video_ingress->SetPublished(IsPublished(source));
+    if (source.audio_ingress && !IsPublished(source)) last_audio_time_.reset();
     if (are_sources_hidden_ || !IsPublished(source)) continue;
     if (source.video_ingress) {
       participant_.sources.push_back(source.video_ingress->GetSource());
@@ -285,6 +287,7 @@ void ParticipantSession::HandleFrame(const ReceivedFrame& received) {
   if (!frame_limiter_.AdmitFrame(received.frame->payload.size(), context_.scheduler.GetNow()))
     return context_.counters.Increment("edge_rate_limited_frames");
   if (source.kind != SourceKind::kScreen) DetectInterruption(received.arrival_time);
+  if (source.audio_ingress) last_audio_time_ = received.arrival_time;
   received.frame->participant_id = participant_.id;
   received.frame->position.generation = participant_.generation;
   // A sender has no ownership record, so its connection generation serves as its streams' epoch.

@@ -138,6 +138,7 @@ class ParticipantSession final : private EdgeCall::Member {
   Timestamp last_frame_time_ = Timestamp::min();
   Timestamp stall_end_time_;
   std::optional<Timestamp> last_arrival_time_;  // Of a published frame of the camera or the microphone.
+  std::optional<Timestamp> last_audio_time_;    // While the microphone is published.
   int64_t received_bytes_ = 0;                  // Since the last sample.
   uint32_t received_video_frame_count_ = 0;
   bool has_overview_ = false;

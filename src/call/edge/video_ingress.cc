@@ -43,6 +43,8 @@ constexpr TimeDelta kLivenessCheckInterval = 70ms;
 constexpr TimeDelta kLivenessResponseTimeout = 1s;
 // Such a sender still checks its consent every 4 to 6 s (RFC 7675, section 5.1).
 constexpr TimeDelta kConsentCheckTimeout = 6500ms;
+// Applies instead if it has a microphone: twice the packet interval of Opus DTX.
+constexpr TimeDelta kMicrophoneTimeout = 800ms;
 // A lost slide shows only in the sender's next report, which follows within this time.
 constexpr TimeDelta kLossDetectionTime = 1500ms;
 
@@ -230,7 +232,9 @@ void VideoIngress::DetectSilentSender() {
   const bool ignores_checks =
       !path.has_answered_liveness_check &&
       *path.last_receive_time > *first_liveness_check_time_ + kLivenessResponseTimeout;
-  if (now - *path.last_receive_time > (ignores_checks ? kConsentCheckTimeout : TransitWindow::kMaxExcess)) {
+  const bool was_sending_audio = get_microphone_time_() >= *path.last_receive_time - kMicrophoneTimeout;
+  const TimeDelta passive_timeout = was_sending_audio ? kMicrophoneTimeout : kConsentCheckTimeout;
+  if (now - *path.last_receive_time > (ignores_checks ? passive_timeout : TransitWindow::kMaxExcess)) {
     for (Layer& layer : layers_) layer.stall_end_time = now + kLossDetectionTime;
   }
   UpdateSourceStates();

@@ -38,6 +38,10 @@ class VideoIngress {
   // A source that is turned off or muted is not published. What it has sent is never shown or replayed after
   // that.
   void SetPublished(bool is_published);
+  // `get_time` returns the arrival time of the last packet of the sender's published microphone.
+  void SetMicrophoneClock(std::function<std::optional<Timestamp>()> get_time) {
+    get_microphone_time_ = std::move(get_time);
+  }
   void RequestKeyframe(int layer_index);
   // Packets of the layer arrive, and cannot be decoded.
   void HandleKeyframeNeeded(int layer_index);
@@ -109,6 +113,7 @@ class VideoIngress {
   std::optional<Timestamp> first_request_time_;
   Timestamp last_request_time_ = Timestamp::min();
   std::optional<Timestamp> first_liveness_check_time_;
+  std::function<std::optional<Timestamp>()> get_microphone_time_ = [] { return std::nullopt; };
   Timer keyframe_timer_;
   Timer layer_timer_;
   Timer liveness_timer_;  // Runs while a screen is published.

@@ -247,6 +247,20 @@ TEST_F(VideoPathTest, WaitsForTheConsentChecksOfASenderThatIgnoresLivenessChecks
   EXPECT_TRUE(subscription->GetSourceState().is_sender_silent);
 }
 
+TEST_F(VideoPathTest, DetectsTheSilentMicrophoneOfASenderThatIgnoresLivenessChecks) {
+  StartSender(SourceKind::kScreen);
+  const auto subscription = routers_[1].Subscribe(ingress_->GetSource().GetLayerLocation(0), {});
+  ingress_->SetMicrophoneClock([this] { return sender_.path.last_receive_time; });
+  ingress_->SetPublished(true);
+  for (int count = 0; count < 10; ++count) {
+    sender_.path.last_receive_time = contexts_[0].scheduler.GetNow();
+    world_.RunFor(400ms);
+  }
+  EXPECT_FALSE(subscription->GetSourceState().is_sender_silent);
+  world_.RunFor(500ms);
+  EXPECT_TRUE(subscription->GetSourceState().is_sender_silent);
+}
+
 TEST_F(VideoPathTest, StartsNoViewerAtRecoveryPointAndHasItsSourceTranscoded) {
   StartSender(SourceKind::kCamera);
   const Viewer& viewer = AddViewer(180);
