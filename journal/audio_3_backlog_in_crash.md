@@ -12,5 +12,18 @@ Found while fixing [FIX-16](fix_16_crash_after_stall.md).
 
 **Test.** `RecordingAudioTest.SuccessorSavesTheBacklogOfAWriterThatIsCutOff`.
 
-**Open.** A speaker on the writer's node, as in most small calls, has no other copy. That needs the backlog in the unsaved tail, which was not built. The catch-up and the overlap remain: the delay
+## A speaker on the writer's node
+
+**Cause.** Its edge fails with the writer, as in most small calls.
+
+**Fix.** The writer adds that speaker's queued packets to its unsaved tail, each with the time of its mix. The successor saves those after the tail's end as late audio.
+
+**Measured** as above, one run each: 1.16 s of speech were missing outside the gap, and now 0.10 s are. No packet was saved twice.
+
+**Cost.** One appended field in the tail, which is sent with each frame during such a backlog. A holder or successor of 0.2.0 drops it. By reading, a writer that crashes between its stop or
+handover and its last append has the backlog saved twice.
+
+**Test.** `WriterBufferTest.SavesOnlyTheQueuedAudioThatWasNotMixedBeforeTheCrash`.
+
+**Open.** The catch-up and the overlap remain: the delay
 left more speech than there is time up to the stop.

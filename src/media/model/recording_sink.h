@@ -31,6 +31,9 @@ class RecordingSink {
   // Takes a speaker's Opus packet that missed the mix of `time`. It is saved with the segment in progress,
   // and playback adds it to the mix, also to that of an earlier segment or epoch.
   virtual void WriteLateAudio(CaptureTime time, const FramePointer& packet) = 0;
+  // Takes a speaker's Opus packet that waits in a backlog for the mix of `time`. It is saved, as late audio,
+  // only if this node fails before that time.
+  virtual void ReplicateQueuedAudio(CaptureTime time, const Frame& packet) = 0;
   // `callback` runs if the recording's stop finishes the sink before its owner does, and may still write.
   virtual void SetFinishCallback(std::function<void()> callback) = 0;
 };

@@ -40,6 +40,10 @@ class AudioMixer {
   std::optional<Timestamp> FindLastTick(ParticipantId participant_id) const;
   // Returns the position of the source's next packet, if `JitterBuffer::HasBacklog`.
   std::optional<FramePosition> FindBacklogStart(ParticipantId participant_id) const;
+  // Requires a backlog of the source.
+  const std::deque<JitterBuffer::Entry>& GetBacklog(ParticipantId participant_id) const {
+    return buffers_.at(participant_id).GetEntries();
+  }
   // Drops the buffered packets of each source for which `should_discard` returns true.
   void DiscardBuffers(const std::function<bool(ParticipantId, const JitterBuffer&)>& should_discard) {
     std::erase_if(buffers_, [&](const auto& entry) { return should_discard(entry.first, entry.second); });

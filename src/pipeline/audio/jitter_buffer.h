@@ -45,6 +45,7 @@ class JitterBuffer {
   // True if it holds more than any jitter needs, as after a stall.
   bool HasBacklog() const;
   bool HasEntry(Timestamp tick_time) const { return !IsEmpty() && entries_.front().tick_time <= tick_time; }
+  const std::deque<Entry>& GetEntries() const { return entries_; }
   // These require an entry.
   Entry TakeEntry();
   const Entry& GetFirstEntry() const { return entries_.front(); }

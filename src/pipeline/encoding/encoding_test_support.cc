@@ -24,6 +24,9 @@ class TestSink : public RecordingSink {
     WriteAudio(time, packet);
     recording_.late_audio.push_back(packet);
   }
+  void ReplicateQueuedAudio(CaptureTime time, const Frame& packet) override {
+    recording_.queued_audio.emplace_back(time, packet);
+  }
   void SetFinishCallback(std::function<void()> callback) override {
     recording_.on_finish = std::move(callback);
   }

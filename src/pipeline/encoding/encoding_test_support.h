@@ -58,6 +58,7 @@ struct TestRecording {
   std::vector<FramePointer> frames;
   std::vector<std::pair<CaptureTime, FramePointer>> audio;
   std::vector<FramePointer> late_audio;  // Also in `audio`.
+  std::vector<std::pair<CaptureTime, Frame>> queued_audio;
   std::function<void()> on_finish;
   bool is_finished = false;
 };

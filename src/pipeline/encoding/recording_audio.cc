@@ -49,10 +49,17 @@ RecordingAudio::RecordingAudio(const RenditionEnvironment& environment, Messenge
                                      if (flushed_outputs_) return flushed_outputs_->push_back(mix);
                                      output_.WriteRecordingAudio(GetCaptureTime(mix.time), mix.packet);
                                    })),
-      subscriptions_(environment.router, std::bind_front(&RecordingAudio::AddPacket, this)) {}
+      local_subscriptions_(environment.router, std::bind_front(&RecordingAudio::AddPacket, this, true)),
+      remote_subscriptions_(environment.router, std::bind_front(&RecordingAudio::AddPacket, this, false)) {}
 
 void RecordingAudio::SetLocations(std::span<const StreamLocation> locations) {
-  subscriptions_.SetLocations(locations);
+  std::vector<StreamLocation> local_locations;
+  std::vector<StreamLocation> remote_locations;
+  for (const StreamLocation& location : locations)
+    (location.origin == membership_.GetSelf().identity ? local_locations : remote_locations)
+        .push_back(location);
+  local_subscriptions_.SetLocations(local_locations);
+  remote_subscriptions_.SetLocations(remote_locations);
   locations_.assign(locations.begin(), locations.end());
 }
 
@@ -86,6 +93,7 @@ void RecordingAudio::ReportProgress() {
   }
   const bool has_backlog = std::ranges::any_of(
       speakers_, [&](const auto& entry) { return mixer_.FindBacklogStart(entry.first).has_value(); });
+  if (has_backlog) ReplicateLocalBacklogs();
   if (now < next_report_time_ && !has_backlog) return;
   next_report_time_ = has_backlog ? now : now + kReportInterval;
   // A first burst may continue a stall, whose length the edge knows only at its end.
@@ -94,6 +102,19 @@ void RecordingAudio::ReportProgress() {
     return burst && !entry.second.transit_time && burst->progress_transit_time < burst->first_transit_time;
   });
   stalled_audio_client_->SendMessages(locations_, GetWrittenPositions(), /*may_read=*/!has_first_burst);
+}
+
+void RecordingAudio::ReplicateLocalBacklogs() {
+  for (auto& [participant_id, speaker] : speakers_) {
+    if (!speaker.is_local || !mixer_.FindBacklogStart(participant_id)) continue;
+    for (const JitterBuffer::Entry& entry : mixer_.GetBacklog(participant_id)) {
+      for (const Frame* packet : {entry.packet.get(), entry.merged_packet.get()}) {
+        if (packet == nullptr || packet->position <= speaker.replicated_position) continue;
+        speaker.replicated_position = packet->position;
+        output_.ReplicateQueuedAudio(GetCaptureTime(entry.tick_time), *packet);
+      }
+    }
+  }
 }
 
 AudioPositions RecordingAudio::GetWrittenPositions() const {
@@ -132,7 +153,7 @@ AudioProgress RecordingAudio::ReleaseSpeakers() {
   return progress;
 }
 
-void RecordingAudio::AddPacket(const FramePointer& packet) {
+void RecordingAudio::AddPacket(bool is_local, const FramePointer& packet) {
   const Timestamp now = last_input_time_ = scheduler_.GetNow();
   const auto entry = speakers_.find(packet->participant_id);
   if (entry == speakers_.end()) {
@@ -148,6 +169,7 @@ void RecordingAudio::AddPacket(const FramePointer& packet) {
   if (!speaker.first_position) speaker.first_position = packet->position;
   speaker.position = packet->position;
   speaker.arrival_time = now;
+  speaker.is_local = is_local;
   const TimeDelta transit_time = now - GetArrivalTime(*packet, 0us);
   if (speaker.burst || !speaker.transit_time ||
       transit_time - *speaker.transit_time > JitterBuffer::kMaxLateness)

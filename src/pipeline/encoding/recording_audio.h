@@ -56,6 +56,9 @@ class RecordingAudio {
     // Of a packet that is on time. Unknown until the first burst ends.
     std::optional<TimeDelta> transit_time;
     std::optional<Burst> burst;
+    // Its edge is this node, so the edge's copy of a backlog does not survive the writer's crash.
+    bool is_local = false;
+    std::optional<FramePosition> replicated_position;
 
     // False for a lasting step of the transit time, as from an RTP clock that has paused.
     bool IsCatchingUp() const;
@@ -63,7 +66,8 @@ class RecordingAudio {
     bool IsBurstInconclusive() const;
   };
 
-  void AddPacket(const FramePointer& packet);
+  void AddPacket(bool is_local, const FramePointer& packet);
+  void ReplicateLocalBacklogs();
   void ExtendBurst(Speaker& speaker, const FramePointer& packet, TimeDelta transit_time);
   void EndBurst(Speaker& speaker);
   // Ends the bursts whose deadline is at most `time`.
@@ -94,7 +98,8 @@ class RecordingAudio {
   // Collects the mixer's output during `FlushMixer`.
   std::optional<std::vector<MixOutput>> flushed_outputs_;
   Registration listener_;
-  AudioSubscriptions subscriptions_;
+  AudioSubscriptions local_subscriptions_;
+  AudioSubscriptions remote_subscriptions_;
   std::vector<StreamLocation> locations_;
   // From a recording's first frame to its end.
   std::optional<StalledAudioClient> stalled_audio_client_;

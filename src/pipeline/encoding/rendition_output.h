@@ -50,6 +50,9 @@ class RenditionOutput {
   void WriteLateRecordingAudio(CaptureTime time, const FramePointer& packet) {
     if (recording_sink_) recording_sink_->WriteLateAudio(time, packet);
   }
+  void ReplicateQueuedAudio(CaptureTime time, const Frame& packet) {
+    if (recording_sink_) recording_sink_->ReplicateQueuedAudio(time, packet);
+  }
   // Call when a source is withdrawn, so that no later subscriber gets a picture with it.
   void ClearCache() {
     if (publication_) publication_->ClearCache();

@@ -52,6 +52,18 @@ class WriterBufferTest : public RecordingFaultTest {
   CaptureTime GetCaptureTime() {
     return CaptureTime(cluster.GetNode(reader).host.GetWallTime().time_since_epoch());
   }
+
+  size_t StopAndCountLatePackets() {
+    size_t packet_count = 0;
+    for (const TimelineSegment& entry : StopAndCheckRecording().segments) {
+      if (!entry.has_earlier_audio) continue;
+      const Result<Segment> segment =
+          cluster.CallService<Segment>(reader, &RecordingService::ReadStoredSegment, id, entry.index);
+      EXPECT_TRUE(segment);
+      if (segment) packet_count += DecodeTracks(segment->data)->at(1).samples.size();
+    }
+    return packet_count;
+  }
 };
 
 TEST_F(WriterBufferTest, SavesTailOfKilledWriterWithoutSuccessor) {
@@ -188,15 +200,21 @@ TEST_F(WriterBufferTest, KeepsLateAudioThatArrivedJustBeforeTheCrash) {
   world.RunFor(kFailoverTime);
   cluster.StartEncoder(spare, id);
   world.RunFor(5s);
-  size_t packet_count = 0;
-  for (const TimelineSegment& entry : StopAndCheckRecording().segments) {
-    if (!entry.has_earlier_audio) continue;
-    const Result<Segment> segment =
-        cluster.CallService<Segment>(reader, &RecordingService::ReadStoredSegment, id, entry.index);
-    ASSERT_TRUE(segment);
-    packet_count += DecodeTracks(segment->data)->at(1).samples.size();
-  }
-  EXPECT_EQ(packet_count, kPacketCount);
+  EXPECT_EQ(StopAndCountLatePackets(), kPacketCount);
+}
+
+TEST_F(WriterBufferTest, SavesOnlyTheQueuedAudioThatWasNotMixedBeforeTheCrash) {
+  cluster.StopEncoders(writer);
+  RecordingSink& sink = cluster.StartEncoder(writer, id).GetSink();
+  world.RunFor(5100ms);
+  for (int index = 0; index < 150; ++index)
+    sink.ReplicateQueuedAudio(GetCaptureTime() + index * kAudioPacketDuration, Frame{.payload = {1}});
+  world.RunFor(50 * kAudioPacketDuration);
+  cluster.KillNode(writer);
+  world.RunFor(kFailoverTime);
+  cluster.StartEncoder(spare, id);
+  world.RunFor(5s);
+  EXPECT_NEAR(StopAndCountLatePackets(), 100, 3);
 }
 
 TEST_F(WriterBufferTest, SavesBacklogOfWriterThatIsKilledDuringStorageFault) {

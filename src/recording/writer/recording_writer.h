@@ -32,6 +32,9 @@ class RecordingWriter {
   [[nodiscard]] bool AddFrame(const FramePointer& frame);
   void AddAudio(CaptureTime time, const FramePointer& packet);
   void AddLateAudio(CaptureTime time, const FramePointer& packet);
+  void AddQueuedAudio(CaptureTime time, const Frame& packet) {
+    if (!flush_deadline_) tail_sender_.AddQueuedAudio(time, packet);
+  }
   void MarkReducedRate();
   void MarkActivity(Timestamp time) {
     last_activity_time_ = std::max(time, last_activity_time_.value_or(time));

@@ -1,8 +1,10 @@
 #include "recording/writer/unsaved_tail.h"
 
 #include <algorithm>
+#include <array>
 
 #include "base/hash.h"
+#include "media/model/audio_packet.h"
 #include "recording/repair/ledger_recovery.h"
 #include "recording/repair/replica_client.h"
 
@@ -33,6 +35,8 @@ constexpr TimeDelta kProbeTimeout = 1s;
 constexpr TimeDelta kRecoveryTimeout = 4s;
 constexpr TimeDelta kRecoveryRetryInterval = 1s;
 
+constexpr std::array kPacketLists = {&TailFrames::late_audio, &TailFrames::queued_audio};
+
 struct StoreTailMessage {
   static constexpr MessageType kType{"recording.store_tail", Lane::kBulk};
 
@@ -58,8 +62,10 @@ size_t CountBytes(const TailFrames& frames) {
   size_t byte_count = 0;
   for (const Frame& frame : frames.video) byte_count += sizeof(Frame) + frame.payload.size();
   for (const auto& [time, packet] : frames.audio) byte_count += sizeof(Frame) + packet.payload.size();
-  for (const LateAudioPacket& entry : frames.late_audio)
-    byte_count += sizeof(Frame) + entry.packet.payload.size();
+  for (const auto list : kPacketLists) {
+    for (const LateAudioPacket& entry : frames.*list)
+      byte_count += sizeof(Frame) + entry.packet.payload.size();
+  }
   return byte_count;
 }
 
@@ -74,10 +80,11 @@ TailFrames ReadPage(const TailFrames& frames, const ReadTailRequest& request) {
   std::ranges::copy_if(frames.audio, std::back_inserter(page.audio), [&](const auto& entry) {
     return entry.first >= request.start_time && entry.first < end_time;
   });
-  std::ranges::copy_if(frames.late_audio, std::back_inserter(page.late_audio),
-                       [&](const LateAudioPacket& entry) {
-                         return entry.video_time >= request.start_time && entry.video_time < end_time;
-                       });
+  for (const auto list : kPacketLists) {
+    std::ranges::copy_if(frames.*list, std::back_inserter(page.*list), [&](const LateAudioPacket& entry) {
+      return entry.video_time >= request.start_time && entry.video_time < end_time;
+    });
+  }
   return page;
 }
 
@@ -94,7 +101,14 @@ void MergeFrames(TailFrames source, TailFrames& destination) {
   destination.last_activity_time = std::max(destination.last_activity_time, source.last_activity_time);
   MergeByTime(std::move(source.video), destination.video, GetCaptureTime);
   MergeByTime(std::move(source.audio), destination.audio, &std::pair<CaptureTime, Frame>::first);
-  MergeByTime(std::move(source.late_audio), destination.late_audio, &LateAudioPacket::GetSortKey);
+  for (const auto list : kPacketLists)
+    MergeByTime(std::move(source.*list), destination.*list, &LateAudioPacket::GetSortKey);
+}
+
+void InsertPacket(LateAudioPacket entry, std::vector<LateAudioPacket>& entries) {
+  const auto successor =
+      std::ranges::upper_bound(entries, entry.GetSortKey(), {}, &LateAudioPacket::GetSortKey);
+  entries.insert(successor, std::move(entry));
 }
 
 // A holder may have left the write set, and a closed ledger has none.
@@ -203,6 +217,27 @@ Task<std::optional<SegmentInfo>> WaitForLastSegment(RecordingContext& context, L
   }
 }
 
+// Adds the packets that were queued for a mix after `mixed_time`. As at a stop, each speaker's backlog is
+// moved back to end at that time.
+void AddUnmixedPackets(std::vector<LateAudioPacket> entries, CaptureTime mixed_time,
+                       SegmentAssembler& assembler) {
+  struct Backlog {
+    TimeDelta shift;
+    CaptureTime max_time;
+  };
+  std::map<ParticipantId, Backlog> backlogs;
+  for (; !entries.empty() && entries.back().time > mixed_time; entries.pop_back()) {
+    LateAudioPacket& entry = entries.back();
+    Backlog& backlog =
+        backlogs.try_emplace(entry.packet.participant_id, Backlog{entry.time - mixed_time, mixed_time})
+            .first->second;
+    // Two packets that the mixer would have merged have the same `time`.
+    const CaptureTime time = std::min(entry.time - backlog.shift, backlog.max_time);
+    backlog.max_time = time - kAudioPacketDuration;
+    std::ignore = assembler.AddLateAudio(time, std::make_shared<Frame>(std::move(entry.packet)));
+  }
+}
+
 std::vector<Segment> AssembleTail(TailFrames frames, CaptureTime end_time) {
   std::vector<Segment> segments;
   SegmentAssembler assembler;
@@ -223,6 +258,8 @@ std::vector<Segment> AssembleTail(TailFrames frames, CaptureTime end_time) {
     std::ignore = assembler.AddFrame(std::make_shared<Frame>(std::move(frame)));
   }
   add_late_audio(end_time);
+  if (const std::optional<CaptureTime> tail_end_time = assembler.GetEndTime())
+    AddUnmixedPackets(std::move(frames.queued_audio), *tail_end_time - kAudioPacketDuration, assembler);
   for (assembler.FlushSegment(); assembler.GetOldestSegment(); assembler.RemoveOldestSegment())
     segments.emplace_back(*assembler.GetOldestSegment()).info.is_from_predecessor = true;
   return segments;
@@ -247,10 +284,12 @@ void TailSender::AddAudio(CaptureTime time, const Frame& packet) {
 }
 
 void TailSender::AddLateAudio(CaptureTime time, const Frame& packet) {
-  LateAudioPacket entry{std::max(last_frame_time_, time + kSegmentAudioLag), time, packet};
-  const auto successor =
-      std::ranges::upper_bound(frames_.late_audio, entry.GetSortKey(), {}, &LateAudioPacket::GetSortKey);
-  frames_.late_audio.insert(successor, std::move(entry));
+  InsertPacket({std::max(last_frame_time_, time + kSegmentAudioLag), time, packet}, frames_.late_audio);
+}
+
+void TailSender::AddQueuedAudio(CaptureTime time, const Frame& packet) {
+  InsertPacket({time + kSegmentAudioLag, time, packet}, frames_.queued_audio);
+  queue_end_time_ = std::max(queue_end_time_, time);
 }
 
 void TailSender::MarkSaved(const SegmentInfo& segment) {
@@ -264,10 +303,12 @@ void TailSender::MarkSaved(const SegmentInfo& segment) {
 bool TailSender::IsSendDue() const {
   if (frames_.video.empty()) return false;
   const auto is_due = [&](CaptureTime time) { return last_frame_time_ - time >= kSendInterval; };
-  // The gap of a crash would not cover the time of late audio. The first message waits for the write set.
+  // The gap of a crash would not cover the time of late or queued audio. The first message waits for the
+  // write set.
   return is_due(GetCaptureTime(frames_.video.front())) ||
          (copier_.GetHolder() != NodeIdentity{} &&
-          std::ranges::any_of(frames_.late_audio, is_due, &LateAudioPacket::time));
+          (queue_end_time_ > last_frame_time_ ||
+           std::ranges::any_of(frames_.late_audio, is_due, &LateAudioPacket::time)));
 }
 
 void TailSender::SendFrames(const LedgerId& ledger_id, std::vector<NodeIdentity> write_set) {

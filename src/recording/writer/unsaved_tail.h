@@ -31,10 +31,12 @@ struct TailFrames {
   std::vector<LateAudioPacket> late_audio;
   // See `RecordingSink::MarkActivity`. Release 0.2.0 does not keep it.
   std::optional<CaptureTime> last_activity_time;
+  // See `RecordingSink::ReplicateQueuedAudio`. Release 0.2.0 does not keep it.
+  std::vector<LateAudioPacket> queued_audio;
 
   // Erases what a segment that ends at `end_time`, or an earlier one, contains.
   void EraseSavedFrames(CaptureTime end_time);
-  RONDE_SERIALIZE(video, audio, late_audio, last_activity_time)
+  RONDE_SERIALIZE(video, audio, late_audio, last_activity_time, queued_audio)
 };
 
 // Selects the other node that holds a tail, and sends it the frames that it lacks.
@@ -77,6 +79,7 @@ class TailSender {
   void AddFrame(const Frame& frame);
   void AddAudio(CaptureTime time, const Frame& packet);
   void AddLateAudio(CaptureTime time, const Frame& packet);
+  void AddQueuedAudio(CaptureTime time, const Frame& packet);
   void SetLastActivityTime(CaptureTime time) { frames_.last_activity_time = time; }
   void MarkSaved(const SegmentInfo& segment);
   void AddStorageNodes(const std::set<NodeId>& nodes) { copier_.AddStorageNodes(nodes); }
@@ -90,6 +93,7 @@ class TailSender {
   TailFrames sent_frames_;
   CaptureTime saved_end_time_;
   CaptureTime last_frame_time_;
+  CaptureTime queue_end_time_;
   TailCopier copier_;
 };
 

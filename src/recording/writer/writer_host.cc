@@ -40,6 +40,9 @@ class WriterSink : public RecordingSink {
     if (const auto writer = writer_.lock()) writer->AddAudio(time, packet);
   }
 
+  void ReplicateQueuedAudio(CaptureTime time, const Frame& packet) override {
+    if (const auto writer = writer_.lock()) writer->AddQueuedAudio(time, packet);
+  }
   void WriteLateAudio(CaptureTime time, const FramePointer& packet) override {
     if (const auto writer = writer_.lock()) writer->AddLateAudio(time, packet);
   }
