@@ -51,8 +51,11 @@ TEST(CallPlacementTest, KeepsCallsAndTheirEncodersOnOneNode) {
 }
 
 TEST(CallPlacementTest, SpreadsCallsByLoad) {
-  for (const auto& [call_id, nodes] : CountParticipants(SimulateCalls("spread", kSmallCalls)))
-    EXPECT_GT(nodes.size(), 1) << call_id;
+  // The nodes are drawn at random, so a correct placement puts some calls of four on one node.
+  const auto counts = CountParticipants(SimulateCalls(
+      "spread", "calls = [{ count = 4, members = { phone = 12 }, recorded_share = 1, join_spread_s = 1 }]"));
+  ASSERT_EQ(counts.size(), 4);
+  for (const auto& [call_id, nodes] : counts) EXPECT_GT(nodes.size(), 2) << call_id;
 }
 
 TEST(CallPlacementTest, ResumesCallsTogetherAfterTheirNodeFails) {

@@ -14,11 +14,10 @@ void FailureDetector::AddNode(const NodeIdentity& node, Timestamp silence_start_
   nodes_[node] = {.silence_start_time = silence_start_time};
 }
 
-uint32_t FailureDetector::ComputeMinClusterSize(Timestamp max_heard_time) const {
+uint32_t FailureDetector::ComputeMinClusterSize() const {
   auto size = static_cast<uint32_t>(nodes_.size());
   for (const auto& [node, state] : nodes_) {
-    if (state.silence_start_time <= max_heard_time &&
-        state.outage_quorum.cluster_size >= kMinOutageClusterSize)
+    if (state.outage_quorum.cluster_size >= kMinOutageClusterSize)
       size = std::min(size, state.outage_quorum.cluster_size);
   }
   return size;

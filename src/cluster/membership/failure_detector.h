@@ -17,9 +17,8 @@ class FailureDetector {
   void RemoveNode(const NodeIdentity& node) { nodes_.erase(node); }
   // Of the view that the added nodes form.
   void SetViewVersion(ViewVersion version) { view_version_ = version; }
-  // The smallest cluster size that a node has declared, or can declare in the current view. It skips the
-  // nodes that count as heard after `max_heard_time`.
-  uint32_t ComputeMinClusterSize(Timestamp max_heard_time = Timestamp::max()) const;
+  // The smallest cluster size that a node has declared, or can declare in the current view.
+  uint32_t ComputeMinClusterSize() const;
   // Assumes `cluster_size` as the declaration of each node that has not been heard.
   void AssumeClusterSize(uint32_t cluster_size);
 

@@ -29,9 +29,6 @@ constexpr TimeDelta kVoteLifetime = 3 * kHeartbeatInterval;
 // A node that renewed at most this long before the monitor's start cannot have a majority of votes against it
 // until the earlier process's votes have expired.
 constexpr TimeDelta kMaxRenewalAgeAtStart = kSilenceTimeout - kVoteLifetime - kClockMargin;
-// A new cluster grows during this time, and a size that is too low would block revocations after a restart.
-// So the first one is stored earlier only for a node that misses a registration.
-constexpr TimeDelta kQuorumSizeCreationDelay = 1min;
 // With the voters' conditions, this stays below the store's limit of 128.
 constexpr size_t kMaxRevocationBatchSize = 100;
 // The media that a monitor passes on as a detour must not delay its heartbeats, or etcd on the same host.
@@ -183,7 +180,7 @@ void Monitor::RunDetector() {
   if (!IsRegistered()) return;
   if (!std::exchange(has_run_detector_, true))
     detector_.AssumeClusterSize(std::min(min_view_size_, stored_quorum_size_.GetSize().value_or(UINT32_MAX)));
-  StoreQuorumSize();
+  stored_quorum_size_.UpdateSize(detector_.ComputeMinClusterSize());
   ProbeStore();
   PublishVotes();
   RevokeSuspects();
@@ -209,15 +206,6 @@ void Monitor::WriteKey() {
         registration_revision_ = response->revision;
         stored_quorum_size_.HandleRead(response->reads.at(0));
       }));
-}
-
-void Monitor::StoreQuorumSize() {
-  const Timestamp now = scheduler_.GetNow();
-  const bool has_missed_registration =
-      detector_.ComputeMinClusterSize(now - kSilenceBeforeStoreProbe) < directory_.GetNodes().size();
-  if (stored_quorum_size_.GetSize() || has_missed_registration ||
-      now - start_time_ >= kQuorumSizeCreationDelay)
-    stored_quorum_size_.UpdateSize(detector_.ComputeMinClusterSize());
 }
 
 void Monitor::ProbeStore() {

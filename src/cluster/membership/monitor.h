@@ -49,7 +49,6 @@ class Monitor {
   void RunDetector();
   void UpdateIdleState();
   void WriteKey();
-  void StoreQuorumSize();
   void ProbeStore();
   void HandleProbeResponse(const Result<MetadataResponse>& response);
   bool MayStartVote(const NodeIdentity& node) const;

@@ -216,7 +216,6 @@ void AddNodesBeforeMonitorsRegister(MembershipTestCluster& cluster) {
 
 TEST(OutageLeaseTest, NodesThatRegisterBeforeRestartedMonitorsDoNotOutvoteTheLeaseHolders) {
   MembershipTestCluster cluster(3);
-  cluster.world.RunFor(1min);
   AddNodesBeforeMonitorsRegister(cluster);
   EXPECT_TRUE(cluster.HasLease(4));
   EXPECT_EQ(cluster.SumCounter("monitor_revocations"), 0);
