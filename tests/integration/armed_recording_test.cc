@@ -1,3 +1,4 @@
+#include "recording/catalog/catalog_format.h"
 #include "tests/integration/api_test_support.h"
 #include "tests/integration/scripted_room_test_support.h"
 
@@ -39,6 +40,10 @@ class ArmedRecordingTest : public ApiTest {
     const ScriptedParticipant& stranger = Join("stranger", api_node_index_);
     world_.RunFor(6s);
     return stranger.FindLastMessage("call").at("recording").as_bool();
+  }
+  RecordingRecord ReadRecord() {
+    const std::string key = GetRecordKey(path_.substr(path_.rfind('/') + 1));
+    return DecodeEntry(world_.GetMetadataService().ReadRange({key}).at(0))->record;
   }
 
   int controller_index_ = 0;
@@ -98,6 +103,46 @@ TEST_F(ArmedRecordingTest, MeetingDuringMetadataOutageCountsAfterCrashOfAllNodes
                                                 ? EventDisk::kEmpty
                                                 : EventDisk::kKept));
   EXPECT_FALSE(IsNextMeetingRecorded());
+}
+
+class NotedMeetingTest : public ArmedRecordingTest, public testing::WithParamInterface<int> {};
+
+TEST_P(NotedMeetingTest, OnlyJoinWithinGracePeriodOfLossContinuesIt) {
+  world_.GetMetadataService().SetAvailable(false);
+  Join("alice", controller_index_);
+  cluster_.KillNode(controller_index_);
+  const TimeDelta join_delay = GetParam() * 1ms;
+  const Timestamp join_time = world_.GetNow() + join_delay;
+  world_.GetMetadataService().SetAvailable(true);
+  ASSERT_TRUE(world_.RunUntil([this] { return ReadRecord().pending_stop.has_value(); }, join_delay));
+  world_.RunFor(join_time - world_.GetNow());
+  const ScriptedParticipant& bob = Join("bob", api_node_index_);
+  world_.RunFor(6s);
+  const bool is_recording_expected = join_delay < kResumeGracePeriod;
+  EXPECT_EQ(bob.FindLastMessage("call").at("recording"), is_recording_expected);
+  EXPECT_EQ(!RequestJson("GET", path_).at("segments").as_array().empty(), is_recording_expected);
+}
+
+INSTANTIATE_TEST_SUITE_P(JoinDelayMs, NotedMeetingTest, testing::Values(4500, 5500));
+
+TEST_F(ArmedRecordingTest, RoomWhoseTakeoverEndsBeforeNextPublisherJoinsGetsAGap) {
+  ScriptedRoom room(world_, cluster_, std::string(kRoomSdp));
+  const int64_t video_time_us = client_host_.GetWallTime().time_since_epoch().count();
+  // Without a transaction of the endpoint, no ACK follows, so no controller learns of the camera.
+  SipMessage invite = room.CreateInvite(controller_index_, "call");
+  invite.vias = {room.endpoint.GetTransport().FormatVia(SipProtocol::kUdp, "z9hG4bKunconfirmed")};
+  room.sip_socket->SendDatagram(room.dialog.next_hop.address, AsBytes(invite.ToString()));
+  world_.RunFor(100ms);
+  for (int index = 0; index < kNodeCount; ++index) cluster_.KillNode(index);
+  room.reinvite_status = 481;
+  for (int index = 0; index < kNodeCount; ++index) ASSERT_TRUE(cluster_.RestartNode(index, EventDisk::kKept));
+  ASSERT_TRUE(world_.RunUntil([&] { return room.CountRequests("INVITE") > 0; }, 5s));
+  world_.RunFor(2s);
+  Join("bob", api_node_index_);
+  world_.RunFor(6s);
+  const boost::json::array gaps = RequestJson("GET", path_).at("gaps").as_array();
+  ASSERT_FALSE(gaps.empty());
+  EXPECT_NEAR(gaps.front().at("start_us").as_int64() - video_time_us, 0, 200'000);
 }
 
 TEST_F(ArmedRecordingTest, OutageWithoutMeetingKeepsItWaiting) {

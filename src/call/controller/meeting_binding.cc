@@ -3,6 +3,18 @@
 #include <algorithm>
 
 namespace ronde {
+namespace {
+
+// Returns how long after the `empty_time` of the pending stop of `record` a join continues the meeting.
+TimeDelta GetRejoinDuration(const RecordingRecord& record) {
+  const PendingStop& stop = *record.pending_stop;
+  if (stop.reason == StopReason::kParticipantsLeft) return kRejoinTimeout;
+  // A stop from the note of an unsaved first meeting has the time at which its author failed, so it lacks the
+  // grace period of the lost connections.
+  return record.ledgers.empty() && stop == CreateLostStop(stop.empty_time) ? kResumeGracePeriod : 0s;
+}
+
+}  // namespace
 
 std::optional<WallTime> FindArmedTime(const RecordingRecord& record) {
   if (record.armed_time || record.stop_time) return record.armed_time;
@@ -74,8 +86,7 @@ void MeetingBinding::Update(const RecordingRecord* record, std::optional<WallTim
        (!is_end_observed_ && pending_stop_->empty_time < record->pending_stop->empty_time))) {
     is_end_observed_ = false;
     pending_stop_ = record->pending_stop;
-    max_join_time_ = pending_stop_->empty_time +
-                     (pending_stop_->reason == StopReason::kParticipantsLeft ? kRejoinTimeout : 0s);
+    max_join_time_ = pending_stop_->empty_time + GetRejoinDuration(*record);
     // The pending stop does not say whether the last participant left after another was lost.
     if (noted_max_join_time && *noted_max_join_time <= pending_stop_->empty_time + kRejoinTimeout)
       max_join_time_ = std::max(max_join_time_, *noted_max_join_time);

@@ -88,9 +88,13 @@ void RecordingSupervisor::HandleReport(const EdgeReport& report, EdgeReportRespo
   // A room that dials again replaces its earlier session before that reaches the roster. Nor does a
   // resumed session reach it if its participant was removed meanwhile.
   for (const auto& [participant, reason, time, is_unadmitted] : report.departures) {
-    if ((reason == DepartureReason::kReplaced || participant.IsResumed()) && video_start_time_ &&
-        !participant.sources.empty())
+    if ((reason != DepartureReason::kReplaced && !participant.IsResumed()) || participant.sources.empty())
+      continue;
+    if (video_start_time_) {
       UpdateVideoStart(participant.join_time, /*is_earlier_session=*/true);
+    } else {
+      departed_publisher_join_time_ = std::min(departed_publisher_join_time_, participant.join_time);
+    }
   }
 }
 
@@ -395,10 +399,12 @@ void RecordingSupervisor::RunWaitingAdmissions() {
 
 // After a loss of all nodes, a room dials in as a new participant, possibly before an earlier sender resumes.
 void RecordingSupervisor::UpdateVideoStart(WallTime time, bool is_earlier_session) {
+  const bool is_in_recovery_period = context_.scheduler.GetNow() - creation_time_ < 2 * kResumeGracePeriod;
   if (video_start_time_) {
-    const bool is_in_recovery_period = context_.scheduler.GetNow() - creation_time_ < 2 * kResumeGracePeriod;
     if (!is_in_recovery_period || !is_earlier_session || time >= *video_start_time_) return;
     if (!corrected_video_start_time_) corrected_video_start_time_ = video_start_time_;
+  } else if (is_in_recovery_period && departed_publisher_join_time_ >= GetCreationTime(*recording_id_)) {
+    time = std::min(time, departed_publisher_join_time_);
   }
   video_start_time_ = time;
 }

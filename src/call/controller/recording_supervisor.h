@@ -143,6 +143,8 @@ class RecordingSupervisor {
   bool expects_writer_ = false;
   std::optional<WallTime> video_start_time_;
   std::optional<WallTime> corrected_video_start_time_;
+  // The earliest of the resumed or replaced sessions that ended before `video_start_time_` was known.
+  WallTime departed_publisher_join_time_ = WallTime::max();
   bool is_composite_refused_ = false;
   Timestamp refusal_time_;
   // The observer's last event was a fault, also if the meeting has paused since.
