@@ -18,9 +18,12 @@ changed by -4% to +1%, and the median by up to +8%. It was not measured on 600 r
 **Tests.** Two in `tests/browser/sdk_reconnect.test.js`, `NodeConnectorTest.TriesFurtherStandbysAfterTimeoutToo`, and
 `tests/faults/regressions/handshakes_hang_*.toml`. `DoublesHandshakeTimeoutAsSdkDoes` now pauses eight nodes instead of six, to fill the second round.
 
+**SIM-3** had the first cause. `paused_and_failed_standbys.toml` showed it in another history, with a resume after 4.8 s. With this fix that history
+passes, as do seeds 1 to 150.
+
 **Still open**, with no fix tried, in `tests/faults/known_issues/`:
 
 | Workload | Cause |
 |---|---|
-| `reconnects_to_failed_nodes.toml` (5.10, seed 530008175) | Each refusal by a cut-off node costs 240 ms and a back-off of up to 400 ms. The load generator draws nodes at random, as a load balancer does, and meets four in a row. |
+| `reconnects_to_failed_nodes.toml` (5.10, found with seed 530008175, now seed 65) | Each refusal by a cut-off node costs 240 ms and a back-off of up to 400 ms. The load generator draws nodes at random, as a load balancer does, and meets four in a row. |
 | `phone_waits_for_transcode.toml` (5.7, seed 730002969) | Four of seven nodes crash, and none takes the room over. It hangs up after 3 s without media, and dials again. |

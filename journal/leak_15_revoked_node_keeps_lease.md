@@ -33,10 +33,15 @@ node probes two; its variant `LOCAL_SAMPLE` is the old rule and fails. The prope
 now stores the smallest declared size in etcd, and its next process assumes it for the nodes that it has not heard. The size suffices, since only a
 larger cluster can outvote a majority. `NewNodesDoNotOutvoteTheLeaseHoldersAfterRestartsOfTheMonitors` and
 `NodesThatRegisterBeforeRestartedMonitorsDoNotOutvoteTheLeaseHolders` test it. Assuming the smallest possible view instead would never revoke the two
-oldest nodes if they fail together. The first version stored the size from the cluster's start. That changed every simulated history, and with it
-the outcome of ten tests that depend on one, so the key is now created after a minute, or when a silent node misses a registration.
+oldest nodes if they fail together.
 
-**Open.** The stored size can be missing, in that minute, or too large, if the monitors lost etcd before the view shrank. If the new nodes then
+**A wrong turn.** The write at a monitor's start changed every simulated history and failed tests, so one version delayed it by a minute. That left a
+new cluster unprotected, and hid [SIM-1](sim_1_noted_meeting_without_grace_period.md), [SIM-2](sim_2_departure_before_video_start.md),
+[SIM-3](known_5_10_reconnects_to_failed_nodes.md) and [SIM-4](sim_4_late_refusal.md). The delay is gone, and the second test above no longer waits for it.
+`CallPlacementTest.SpreadsCallsByLoad` was wrong: it required that random draws never put four participants on one node. It now requires three nodes
+for each call of twelve. The workload of 5.10 needed another seed to show its bug.
+
+**Open.** The stored size can be too large, if the monitors lost etcd before the view shrank. If the new nodes then
 register before the restarted monitors reach etcd, they still outvote the others: `KnownIssueRestartedMonitorsMissAViewThatShrankWhileTheyWereCutFromStore`.
 A fix needs each view in etcd before its node may use it. By reading, new nodes can also outvote a lease that rests on all nodes of a view, some of
 them revoked. A raised generation and a second process with the same `node_id` revoke at once by design.

@@ -1,0 +1,18 @@
+# SIM-4: a refusal for load can take longer than 1 s
+
+**Open.** A model tester found it with `OverloadTest.ThreeTimesTheCpuLeavesAdmittedCallsServed` in a changed history. Of seeds 1 to 24, two exceed 1 s:
+seed 1 with 1,020 ms and seed 15 with 1,416 ms. The cores of that test are 13 times slower than normal. It was not tried on real processes.
+
+**Cause.** A burst of admissions and refused joins saturates a node for 1.5 s, until shedding takes effect. Each round trip of a new client waits in that
+node's queue: the handshake alone took up to 280 ms instead of 60.
+
+| Failed attempt | Seeds above 1 s |
+|---|---|
+| If all nodes refuse, the placement avoids the saturated ones | 5 of 24 |
+| `kMinMeasuredWeight` of 20 instead of 60 | 5 |
+| `kMinExtrapolatedLoad` of 0.1 instead of 0.35 | 2 |
+| The cost per client from the weight at the median's age | 2 |
+
+The first two let seed 1 pass, but only by changing its history.
+
+**Test.** That test expects the maximum to exceed 1 s, and requires 1 s of the 99th percentile.
