@@ -9,5 +9,5 @@ about 200 ms. The keyframe after the pause follows another frame within 9 ms, so
 
 **Attempt.** At 2.2 Mbit/s the workload passes. That was not kept, since it exceeds a room's link of 2 Mbit/s.
 
-**Expected failure.** `tests/faults/known_issues/long_composite_interval.toml`, the workload of random seed 531001895, violates
+**Expected failure.** `tests/faults/known_issues/long_composite_interval.toml`, the workload of random seed 531001895 run with seed 31, violates
 `composite_deadline`: two frames are 201 ms apart. It depends on one simulated history, so a pass after an unrelated change shows no fix.

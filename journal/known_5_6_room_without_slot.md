@@ -15,4 +15,5 @@ next for 60 s. Now the first loss without a queue after an increase is excused w
 **Tests.** `ReportEstimatorTest.ProbesAfterSlightLossWhileOnlyASubstituteIsSent` and `tests/faults/regressions/substitute_after_slight_loss.toml`.
 
 **Still open.** `tests/faults/known_issues/room_without_slot_resumes_late.toml`, seed 710016327: the composite returns 5.3 s after a dip of 276 ms.
+Seed 55 shows it in the present histories.
 With one receiver report a second, the decrease, a round trip without a queue and two probes take that long.
