@@ -7,6 +7,8 @@ namespace {
 constexpr TimeDelta kOutageTimeout = 400ms;
 // A single node has no peer that could support its lease.
 constexpr uint32_t kMinOutageClusterSize = 2;
+// Covers the lifetime of votes, and the clocks' drift during `Heartbeat::size_retention_s`.
+constexpr TimeDelta kSizeRetentionMargin = 2s;
 
 }  // namespace
 
@@ -31,6 +33,24 @@ void FailureDetector::AssumeClusterSize(uint32_t cluster_size) {
   }
 }
 
+std::map<NodeIdentity, uint32_t> FailureDetector::GetRetainedSizes(Timestamp now) const {
+  std::map<NodeIdentity, uint32_t> sizes;
+  for (const auto& [node, state] : nodes_) {
+    if (state.is_suspect && state.size_retention_end_time > now + kSizeRetentionMargin)
+      sizes[node] = std::min<uint32_t>(state.outage_quorum.cluster_size, kMaxRetainedClusterSize);
+  }
+  return sizes;
+}
+
+void FailureDetector::RaiseAssumedSizes(const std::map<NodeIdentity, uint32_t>& retained_sizes) {
+  for (const auto& [node, size] : retained_sizes) {
+    const auto entry = nodes_.find(node);
+    if (entry == nodes_.end() || entry->second.heartbeat_time != Timestamp::min()) continue;
+    uint32_t& assumed_size = entry->second.outage_quorum.cluster_size;
+    assumed_size = std::max(assumed_size, size);
+  }
+}
+
 bool FailureDetector::HandleHeartbeat(const NodeIdentity& node, const Heartbeat& heartbeat,
                                       Revision key_revision, Timestamp now) {
   const auto entry = nodes_.find(node);
@@ -41,7 +61,10 @@ bool FailureDetector::HandleHeartbeat(const NodeIdentity& node, const Heartbeat&
   state.is_suspect = false;
   state.outage_quorum = UnpackOutageQuorum(heartbeat.outage_quorum);
   // A time in the future refers to the clock of an earlier boot.
-  if (heartbeat.is_attesting && heartbeat.renewal_time && *heartbeat.renewal_time <= now) {
+  const bool has_renewal = heartbeat.renewal_time && *heartbeat.renewal_time <= now;
+  state.size_retention_end_time =
+      has_renewal ? *heartbeat.renewal_time + heartbeat.size_retention_s * 1s : Timestamp::min();
+  if (heartbeat.is_attesting && has_renewal) {
     state.attested_renewal_time = std::max(state.attested_renewal_time, *heartbeat.renewal_time);
   }
   return state.vote_revision < key_revision;

@@ -21,6 +21,10 @@ class FailureDetector {
   uint32_t ComputeMinClusterSize() const;
   // Assumes `cluster_size` as the declaration of each node that has not been heard.
   void AssumeClusterSize(uint32_t cluster_size);
+  // Returns `RevocationVotes::retained_sizes`.
+  std::map<NodeIdentity, uint32_t> GetRetainedSizes(Timestamp now) const;
+  // Applies another monitor's current `retained_sizes` to the nodes that have not been heard.
+  void RaiseAssumedSizes(const std::map<NodeIdentity, uint32_t>& retained_sizes);
 
   // Returns whether the heartbeat is granted. `key_revision` is that of the monitor's key.
   bool HandleHeartbeat(const NodeIdentity& node, const Heartbeat& heartbeat, Revision key_revision,
@@ -44,6 +48,7 @@ class FailureDetector {
     Timestamp heartbeat_time = Timestamp::min();
     Timestamp attested_renewal_time = Timestamp::min();
     OutageQuorum outage_quorum;
+    Timestamp size_retention_end_time = Timestamp::min();
     Revision vote_revision = 0;
     bool is_suspect = false;
   };

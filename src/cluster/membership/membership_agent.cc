@@ -68,6 +68,7 @@ void MembershipAgent::StartLease() {
           .on_revoked = [this] { HandleRevocation(); },
           .on_direct_reply = std::bind_front(&ViewFollower::HandleMonitorVersion, &view_follower_),
           .get_outage_quorum = [this] { return outage_lease_ ? outage_lease_->GetQuorum() : OutageQuorum{}; },
+          .get_size_retention = [this] { return outage_lease_ ? outage_lease_->GetSizeRetention() : 0us; },
           .get_lease_expiry_time = [this] { return GetLeaseExpiryTime(); }});
   outage_lease_.emplace(*this, *monitor_client_, scheduler_, messenger_, [this] { UpdateLeaseState(); });
   registered_timer_.StartAfter(0us);

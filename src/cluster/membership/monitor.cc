@@ -165,9 +165,12 @@ void Monitor::HandleVotes(const MessageSender& sender, RevocationVotes votes) {
     return counters_.Increment("monitor_votes_from_unknown_addresses");
   }
   const Timestamp now = scheduler_.GetNow();
+  const bool needs_sizes = !votes.retained_sizes.empty() && detector_.HasSilentNode(start_time_);
+  if (needs_sizes && AreVotesCurrent(votes, now)) detector_.RaiseAssumedSizes(votes.retained_sizes);
   const ReceivedVotes previous = std::exchange(received_votes_[sender.address], {std::move(votes), now});
   // The sender could not count the votes that it has received, since their `receiver_time` was too old.
-  if (previous.arrival_time < now - kVoteLifetime / 2 && !published_votes_.suspects.empty()) {
+  // Its own are current only while it receives votes, even empty ones.
+  if (published_votes_.suspects.empty() ? needs_sizes : previous.arrival_time < now - kVoteLifetime / 2) {
     SendVotes(sender.address);
   }
   RevokeSuspects();
@@ -252,6 +255,7 @@ void Monitor::PublishVotes() {
 void Monitor::SendVotes(const SocketAddress& address) {
   RevocationVotes votes = published_votes_;
   votes.send_time = scheduler_.GetNow();
+  if (!votes.suspects.empty()) votes.retained_sizes = detector_.GetRetainedSizes(votes.send_time);
   if (address == config_.address) {
     votes.receiver_time = votes.send_time;
   } else if (const auto received = received_votes_.find(address); received != received_votes_.end()) {

@@ -74,6 +74,13 @@ OutageQuorum OutageLease::GetQuorum() const {
   return {max_incarnation_, static_cast<uint32_t>(GetClusterSize(scheduler_.GetNow()))};
 }
 
+TimeDelta OutageLease::GetSizeRetention() const {
+  const Timestamp now = scheduler_.GetNow();
+  const size_t size = std::min(GetClusterSize(now), kMaxRetainedClusterSize);
+  if (view_size_ >= size) return kRevokedPeerRetention;
+  return peak_view_size_ >= size ? std::max(now, shrink_time_ + kRevokedPeerRetention) - now : 0us;
+}
+
 void OutageLease::HandleRenewal() {
   std::erase_if(earlier_views_,
                 [this](const auto& entry) { return entry.first < *monitor_client_.GetRenewalTime(); });

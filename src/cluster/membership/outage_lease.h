@@ -6,9 +6,6 @@
 
 namespace ronde {
 
-// Recently revoked nodes count as silent peers only up to this cluster size.
-inline constexpr size_t kMaxRetainedClusterSize = 10;
-
 // Partitions `nodes`, without `self`, into about as many groups as each has members. The first is the group
 // of `self`, which must be one of `nodes`. A node's group depends only on its ID and on the number of groups,
 // a power of two, so slightly different views agree.
@@ -26,6 +23,8 @@ class OutageLease {
   Timestamp GetExpiryTime() const { return expiry_time_; }
   // At most the quorum that applies if a heartbeat that is sent now is the last renewal.
   OutageQuorum GetQuorum() const;
+  // See `Heartbeat::size_retention_s`.
+  TimeDelta GetSizeRetention() const;
   void HandleRenewal();
   void HandleViewChange();
   // For the nodes that were revoked before this incarnation: the view had `view_size` nodes until now.

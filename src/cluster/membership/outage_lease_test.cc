@@ -199,6 +199,40 @@ TEST(OutageLeaseTest, NewNodesDoNotOutvoteTheLeaseHoldersAfterRestartsOfTheMonit
   EXPECT_EQ(cluster.SumCounter("monitor_revocations"), 2);
 }
 
+// The view shrinks to three nodes, of which two are cut off after `delay`. Monitor 0 hears nothing after
+// the first 2 s of it, and the others restart. The view then grows to five nodes again.
+void CutOffMajorityOfShrunkenView(MembershipTestCluster& cluster, TimeDelta delay) {
+  for (const size_t index : {3, 4}) cluster.CrashProcess(cluster.nodes[index]);
+  cluster.RunFor(2s);
+  cluster.monitors[0].host.Pause();
+  cluster.RunFor(delay - 2s);
+  cluster.SetNodesIsolated({0, 1}, true);
+  cluster.RunFor(1s);
+  cluster.monitors[0].host.Resume();
+  for (size_t index = 1; index < cluster.monitors.size(); ++index) {
+    cluster.CrashProcess(cluster.monitors[index]);
+    cluster.StartMonitor(index);
+  }
+  cluster.RunFor(1s);
+  for (const size_t index : {3, 4}) cluster.StartNode(index);
+  cluster.RunFor(2s);
+}
+
+TEST(OutageLeaseTest, RestartedMonitorsRevokeAMinorityOfTheRetainedSize) {
+  MembershipTestCluster cluster(5);
+  const NodeIdentity identity = cluster.GetIdentity(0);
+  CutOffMajorityOfShrunkenView(cluster, 5s);
+  EXPECT_FALSE(cluster.IsInStore(identity));
+}
+
+TEST(OutageLeaseTest, RestartedMonitorsIgnoreAnExpiredRetainedSize) {
+  MembershipTestCluster cluster(5);
+  const NodeIdentity identity = cluster.GetIdentity(0);
+  CutOffMajorityOfShrunkenView(cluster, 32s);
+  EXPECT_TRUE(cluster.HasLease(0));
+  EXPECT_TRUE(cluster.IsInStore(identity));
+}
+
 void SetStoreReachableByMonitors(MembershipTestCluster& cluster, bool is_reachable) {
   for (const auto& monitor : cluster.monitors)
     cluster.world.GetMetadataService().SetReachable(monitor.host, is_reachable);
