@@ -246,6 +246,21 @@ TEST_F(RecordingAudioTest, SuccessorsRepeatNoStalledSpeech) {
   ExpectEachPacketOnceAndOnTime();
 }
 
+TEST_F(RecordingAudioTest, SuccessorRepeatsNoBacklogOfSpeakerWhoRejoins) {
+  for (const TimeDelta stop_delay : {100ms, 5000ms, 15000ms}) {
+    const TimeDelta start_time = cluster.world.GetNow() - origin + 1s;
+    for (TimeDelta time = start_time; time < start_time + 6s; time += 20ms)
+      ScheduleSpeech(time, time + 20ms, 20ms, std::min(time + 2s, start_time + 5s));
+    RunFor(7s);
+    request.audio_locations.clear();
+    RunFor(stop_delay);
+    InterruptWriter(3s);
+    request.audio_locations = {publication->GetLocation()};
+    RunFor(2s);
+    EXPECT_EQ(cluster.recordings.back().audio.size(), 0) << "stop_delay_ms=" << stop_delay / 1ms;
+  }
+}
+
 TEST_F(RecordingAudioTest, NextRecordingHasNoStalledSpeechFromBeforeItsStart) {
   ScheduleSpeech(1s, 5s, 20ms, 5s);
   RunFor(4200ms);

@@ -12,18 +12,27 @@ StalledAudioClient::StalledAudioClient(const Scheduler& scheduler, Messenger& me
 
 void StalledAudioClient::SendMessages(std::span<const StreamLocation> locations,
                                       const AudioPositions& positions, bool may_read) {
+  const Timestamp now = scheduler_.GetNow();
+  for (auto& [stream_id, stream] : streams_) stream.removal_time = stream.removal_time.value_or(now);
   for (const StreamLocation& location : locations) {
-    const ReadState state = read_states_[location.stream_id];
-    if (state == ReadState::kUnread && may_read) ReadPackets(location);
-    if (state == ReadState::kRead)
-      messenger_.Send(location.origin.id,
-                      RecordedAudioMessage{location, recording_id_, writer_epoch_, positions});
+    Stream& stream = streams_[location.stream_id];
+    stream.location = location;
+    stream.removal_time.reset();
   }
+  for (auto& [stream_id, stream] : streams_) {
+    if (stream.removal_time && last_send_time_ - *stream.removal_time > kAudioCollectionDuration) continue;
+    if (stream.read_state == ReadState::kUnread && may_read) ReadPackets(stream);
+    if (stream.read_state == ReadState::kRead)
+      messenger_.Send(stream.location.origin.id,
+                      RecordedAudioMessage{stream.location, recording_id_, writer_epoch_, positions});
+  }
+  last_send_time_ = now;
 }
 
 // The ages count from the request, whose transit time is shorter than that of a large response.
-void StalledAudioClient::ReadPackets(const StreamLocation& location) {
-  ReadState& state = read_states_[location.stream_id] = ReadState::kPending;
+void StalledAudioClient::ReadPackets(Stream& stream) {
+  const StreamLocation& location = stream.location;
+  ReadState& state = stream.read_state = ReadState::kPending;
   messenger_.Call(location.origin.id, ReadStalledAudioRequest{location, recording_id_, writer_epoch_},
                   kControlLaneLifetime,
                   guard_.Bind([this, &state, request_time = scheduler_.GetNow()](

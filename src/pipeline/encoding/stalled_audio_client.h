@@ -15,20 +15,29 @@ class StalledAudioClient {
                      Epoch writer_epoch, PacketCallback on_packet);
 
   // Reports `positions` to each origin whose packets have been read. With `may_read`, reads the others'.
+  // An origin that has left `locations` is included until a report has discarded all its earlier packets,
+  // because the writer still saves its backlog.
   void SendMessages(std::span<const StreamLocation> locations, const AudioPositions& positions,
                     bool may_read);
 
  private:
   enum class ReadState : uint8_t { kUnread, kPending, kRead };
+  struct Stream {
+    StreamLocation location;
+    ReadState read_state = ReadState::kUnread;
+    // Of the first call whose `locations` lacked the stream.
+    std::optional<Timestamp> removal_time;
+  };
 
-  void ReadPackets(const StreamLocation& location);
+  void ReadPackets(Stream& stream);
 
   const Scheduler& scheduler_;
   Messenger& messenger_;
   const std::string recording_id_;
   const Epoch writer_epoch_;
   const PacketCallback on_packet_;
-  std::map<StreamId, ReadState> read_states_;
+  std::map<StreamId, Stream> streams_;
+  Timestamp last_send_time_;
   CallbackGuard guard_;
 };
 
