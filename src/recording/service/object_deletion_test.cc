@@ -105,5 +105,23 @@ TEST_F(ObjectDeletionTest, DeletionAfterRestoreRemovesUploadThatTheBackupLacks) 
   EXPECT_THAT(bucket.objects, SizeIs(0));
 }
 
+TEST(BucketChangeTest, HoldersWithDifferentBucketsUploadOnce) {
+  std::array<simulation::SimulatedBucket, 3> buckets;
+  RecordingCluster cluster{3, 1, {}, UploadConfig{.key_prefix = "prefix/", .should_drop_replicas = true}};
+  for (size_t index = 0; index < buckets.size(); ++index) {
+    buckets[index].url += std::to_string(index);
+    simulation::SimulatedObjectStore* store = &cluster.GetObjectStore(index);
+    std::destroy_at(store);
+    std::construct_at(store, cluster.GetNode(index).host, buckets[index]);
+  }
+  const RecordingId id = cluster.StartRecording(0, "call");
+  cluster.StartEncoder(1, id);
+  cluster.GetWorld().RunFor(5s);
+  cluster.StopRecording(0, id);
+  cluster.StopEncoders(1);
+  cluster.GetWorld().RunFor(260s);
+  EXPECT_EQ(cluster.GetCounter("recording_uploads"), 1);
+}
+
 }  // namespace
 }  // namespace ronde

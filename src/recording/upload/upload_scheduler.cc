@@ -145,6 +145,14 @@ size_t UploadScheduler::CountPendingUploads() const {
       jobs_, [&](const auto& entry) { return entry.second.rank == 0 && entry.second.drop_time <= now; });
 }
 
+bool UploadScheduler::HasDelayElapsed(const StoredRecording& recording, TimeDelta delay) {
+  const Timestamp now = recording_context_.scheduler.GetNow();
+  const uint32_t attempt = recording.record.upload->copy->attempt;
+  Job& job = jobs_.at(recording.id);
+  if (std::exchange(job.observed_attempt, attempt) != attempt) job.drop_time = now + delay;
+  return now >= job.drop_time;
+}
+
 void UploadScheduler::SetDueTime(const RecordingId& recording_id, Job& job, Timestamp due_time) {
   DequeueJob(recording_id, job);
   job.due_time = due_time;
@@ -207,6 +215,11 @@ Task<Result<UploadScheduler::Outcome>> UploadScheduler::RunJob(RecordingId recor
   Result<StoredRecording> stored = co_await recording_context_.catalog.ReadRecording(recording_id);
   if (!stored && stored.GetError().code == ErrorCode::kNotFound) co_return Outcome::kDone;
   if (!stored) co_return stored.GetError();
+  // The copy's uploader gets time to drop the replicas. Otherwise holders with different buckets would restart
+  // each other's `drop_delay` without end.
+  if (NeedsRelocation(stored->record) && stored->record.upload->is_announced &&
+      !HasDelayElapsed(*stored, 2 * context_.config.drop_delay))
+    co_return Outcome::kDropDelayed;
   const Result<bool> should_upload = co_await ShouldUpload(*stored);
   if (!should_upload) co_return should_upload.GetError();
   if (!*should_upload) {
@@ -345,12 +358,8 @@ Task<Result<UploadScheduler::Outcome>> UploadScheduler::FinishUpload(StoredRecor
     spdlog::info("event=recording_uploaded recording_id={} location={} byte_count={}", recording.id,
                  copy.location, copy.byte_count);
   }
-  const Timestamp now = recording_context_.scheduler.GetNow();
   const bool can_drop = CanDropReplicas(recording.record);
-  Job& job = jobs_.at(recording.id);
-  if (can_drop && std::exchange(job.observed_attempt, copy.attempt) != copy.attempt)
-    job.drop_time = now + context_.config.drop_delay;
-  const bool should_drop = can_drop && now >= job.drop_time;
+  const bool should_drop = can_drop && HasDelayElapsed(recording, context_.config.drop_delay);
   Status verification = kOk;
   if (should_drop) verification = co_await VerifyObjects(context_, recording);
   if (!verification && recording.record.upload->is_announced) co_return verification.GetError();

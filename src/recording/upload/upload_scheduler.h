@@ -41,7 +41,7 @@ class UploadScheduler {
     int total_failure_count = 0;
     bool is_running = false;
     bool has_new_work = false;  // As of the last record that arrived while it ran.
-    // `drop_delay` after this node first read the copy of `observed_attempt` in the record.
+    // When this node may drop the replicas for the copy of `observed_attempt`, or relocate that copy.
     Timestamp drop_time = Timestamp::min();
     uint32_t observed_attempt = 0;
   };
@@ -60,6 +60,8 @@ class UploadScheduler {
   bool MayLackAttempts(const RecordingRecord& record) const;
   bool IsClaimedElsewhere(const RecordingRecord& record) const;
   size_t ComputeRank(const StoredRecording& recording) const;
+  // The first call for the record's copy starts the running job's `delay`.
+  bool HasDelayElapsed(const StoredRecording& recording, TimeDelta delay);
   void SetDueTime(const RecordingId& recording_id, Job& job, Timestamp due_time);
   void DequeueJob(const RecordingId& recording_id, const Job& job);
   void StartDueJobs();
