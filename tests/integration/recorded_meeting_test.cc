@@ -436,6 +436,59 @@ TEST_F(RecordedMeetingTest, RestartOfControllerInGracePeriodDoesNotExtendMeeting
   EXPECT_FALSE(IsToldOfRecording(stranger));
 }
 
+// The controller's node is not revoked, and processes the input of the pause when it continues.
+class PausedControllerTest : public RecordedMeetingTest {
+ protected:
+  ScriptedParticipant& JoinAndPause(int node_index) {
+    ScriptedParticipant& alice = Join("alice", node_index);
+    StartRecording();
+    world_.RunFor(3s);
+    GetMetadata().SetAvailable(false);
+    cluster_.SetNodePaused(controller_index_, true);
+    world_.RunFor(3s);
+    return alice;
+  }
+  const ScriptedParticipant& JoinNewcomerAndResume() {
+    world_.RunFor(24s);
+    ScriptedParticipant& newcomer =
+        participants_.emplace_back(client_host_, cluster_.GetEndpoints(), "call", "newcomer");
+    newcomer.Connect(api_node_index_);
+    world_.RunFor(3s);
+    cluster_.SetNodePaused(controller_index_, false);
+    world_.RunFor(500ms);
+    GetMetadata().SetAvailable(true);
+    world_.RunFor(10s);
+    return newcomer;
+  }
+};
+
+TEST_F(PausedControllerTest, NewcomerContinuesMeetingOfRemainingParticipant) {
+  JoinAndPause(controller_index_);
+  EXPECT_TRUE(IsToldOfRecording(JoinNewcomerAndResume()));
+}
+
+TEST_F(PausedControllerTest, BufferedReportsDoNotExtendMeeting) {
+  // The simulated network buffers a datagram for at most 5 s.
+  Leave(JoinAndPause(edge_index_), 3s);
+  cluster_.SetNodePaused(controller_index_, false);
+  world_.RunFor(2s);
+  GetMetadata().SetAvailable(true);
+  world_.RunFor(6500ms);
+  const ScriptedParticipant& newcomer = Join("newcomer", edge_index_);
+  world_.RunFor(3s);
+  EXPECT_FALSE(IsToldOfRecording(newcomer));
+}
+
+TEST_F(PausedControllerTest, BufferedConnectionLossDoesNotExtendMeeting) {
+  JoinAndPause(controller_index_).CloseConnection();
+  EXPECT_FALSE(IsToldOfRecording(JoinNewcomerAndResume()));
+}
+
+TEST_F(PausedControllerTest, BufferedLeaveDoesNotExtendMeeting) {
+  Leave(JoinAndPause(controller_index_));
+  ExpectKnownIssue("FIX-74", !IsToldOfRecording(JoinNewcomerAndResume()));
+}
+
 // Alice's edge survives, and cannot report until etcd returns.
 class UnreportedLossTest : public RecordedMeetingTest {
  protected:

@@ -213,6 +213,9 @@ CallController* ControllerService::FindController(const CallId& call_id) {
 void ControllerService::HandleReport(NodeIdentity edge_node, EdgeReport report,
                                      const Messenger::ResponseCallback<EdgeReport>& responder) {
   if (const Status status = CheckEdge(edge_node); !status) return responder(status.GetError());
+  // A report counts as the edge's present state, and the edge repeats a refused one.
+  if (pause_detector_.FindPauseStart(context_.scheduler.GetNow()))
+    return responder(Error{ErrorCode::kUnavailable, "the report may have been buffered during a pause"});
   edge_coverage_.HandleReport(edge_node);
   const auto is_resumed = [](const Participant& participant) { return participant.generation > 1; };
   // A call that an edge hands over must not wait for the disk.
@@ -235,6 +238,7 @@ void ControllerService::HandleReport(NodeIdentity edge_node, EdgeReport report,
 }
 
 void ControllerService::RunMaintenance() {
+  pause_detector_.RecordActivity(context_.scheduler.GetNow());
   // Otherwise silence from the edges says nothing about the call.
   if (!context_.membership.HasAuthority()) return;
   for (auto entry = controllers_.begin(); entry != controllers_.end();) {

@@ -12,6 +12,7 @@
 #include "call/controller/settings_restore.h"
 #include "call/controller/slot_shortage.h"
 #include "call/controller/speaker_orders.h"
+#include "call/protocol/pause_detector.h"
 #include "call/protocol/preview_messages.h"
 
 namespace ronde {
@@ -66,6 +67,7 @@ class ControllerService {
   std::map<CallId, CallController> controllers_;
   CallPlacer placer_{context_};
   EdgeCoverage edge_coverage_{context_};
+  PauseDetector pause_detector_;
   Timer maintenance_timer_;
   std::vector<Registration> registrations_;
   CallbackGuard guard_;

@@ -166,9 +166,14 @@ void EdgeCall::RemoveMember(const Participant& participant, bool has_left) {
   LocalParticipant* local = FindGeneration(participant.id, participant.generation);
   if (local == nullptr) return;
   local->member = nullptr;
-  local->expiry_time = context_.scheduler.GetNow() + (has_left ? TimeDelta() : kResumeGracePeriod);
+  const Timestamp now = context_.scheduler.GetNow();
+  const WallTime wall_time = context_.scheduler.GetWallTime();
+  // A connection that ended during a pause is known to have lasted only until its start.
+  const TimeDelta loss_age = std::clamp(wall_time - participant.join_time, TimeDelta(),
+                                        now - pause_detector_.FindPauseStart(now).value_or(now));
+  local->expiry_time = has_left ? now : now - loss_age + kResumeGracePeriod;
   local->loss_time =
-      has_left || local->is_handover_pending ? std::nullopt : std::optional(context_.scheduler.GetWallTime());
+      has_left || local->is_handover_pending ? std::nullopt : std::optional(wall_time - loss_age);
   if (local->is_handover_pending) {
     // It was never the participant's connection, so it gets no grace period and its refusal is no departure.
     local->expiry_time = context_.scheduler.GetNow();
@@ -245,6 +250,7 @@ void EdgeCall::AddTimelineEvent(TimelineEventType type, ParticipantId participan
 // corrects.
 void EdgeCall::HandleAcknowledgement() {
   acknowledgement_time_ = context_.scheduler.GetNow();
+  pause_detector_.RecordActivity(acknowledgement_time_);
   unreported_losses_.clear();
   unreported_presence_time_.reset();
   meeting_note_time_ = Timestamp::max();
@@ -372,6 +378,7 @@ void EdgeCall::DeliverData(const DataMessage& message) {
 }
 
 void EdgeCall::FillReport(EdgeReport& report) {
+  pause_detector_.RecordActivity(report.send_time);
   std::erase_if(participants_, [&](const auto& entry) {
     const LocalParticipant& local = entry.second;
     if (local.member != nullptr || local.expiry_time > report.send_time) return false;

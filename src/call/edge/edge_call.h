@@ -13,6 +13,7 @@
 #include "call/protocol/data_message.h"
 #include "call/protocol/inspection_messages.h"
 #include "call/protocol/meeting_note.h"
+#include "call/protocol/pause_detector.h"
 #include "media/policy/delivery_policy.h"
 
 namespace ronde {
@@ -162,6 +163,7 @@ class EdgeCall {
   DataSequence data_sequence_{context_, call_id_, controller_link_.GetController(),
                               std::bind_front(&EdgeCall::DeliverData, this)};
   MeetingNoteAuthor meeting_note_;
+  PauseDetector pause_detector_;
   Timestamp acknowledgement_time_ = Timestamp::min();
   std::vector<Departure> unreported_losses_;
   // While no controller has acknowledged a participant: when the last one was connected, and when the note is

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <optional>
+
+#include "base/io/stale_input_filter.h"
+#include "call/protocol/call_state.h"
+
+namespace ronde {
+
+// Detects a pause of this process that exceeds `kResumeGracePeriod`. The input that the sockets have buffered
+// meanwhile can date from any time of the pause, so it does not show who is in a call now.
+class PauseDetector {
+ public:
+  // A running process must call it more often than every `kResumeGracePeriod`.
+  void RecordActivity(Timestamp now) {
+    if (activity_time_ && now - *activity_time_ > kResumeGracePeriod) {
+      pause_start_time_ = *activity_time_ + 1us;
+      catch_up_end_time_ = now + StaleInputFilter::kCatchUpTime;
+    }
+    activity_time_ = now;
+  }
+
+  // Returns the start of the pause in which input that is processed at `now` may have arrived.
+  std::optional<Timestamp> FindPauseStart(Timestamp now) {
+    RecordActivity(now);
+    return now < catch_up_end_time_ ? std::optional(pause_start_time_) : std::nullopt;
+  }
+
+ private:
+  std::optional<Timestamp> activity_time_;
+  Timestamp pause_start_time_;
+  Timestamp catch_up_end_time_ = Timestamp::min();
+};
+
+}  // namespace ronde
