@@ -215,8 +215,8 @@ Task<Result<UploadScheduler::Outcome>> UploadScheduler::RunJob(RecordingId recor
   Result<StoredRecording> stored = co_await recording_context_.catalog.ReadRecording(recording_id);
   if (!stored && stored.GetError().code == ErrorCode::kNotFound) co_return Outcome::kDone;
   if (!stored) co_return stored.GetError();
-  // The copy's uploader gets time to drop the replicas. Otherwise holders with different buckets would restart
-  // each other's `drop_delay` without end.
+  // The copy's uploader gets time to drop the replicas. Otherwise holders with different buckets would
+  // restart each other's `drop_delay` without end.
   if (NeedsRelocation(stored->record) && stored->record.upload->is_announced &&
       !HasDelayElapsed(*stored, 2 * context_.config.drop_delay))
     co_return Outcome::kDropDelayed;
