@@ -9,6 +9,22 @@ namespace {
 constexpr std::string_view kQuorumSizePrefix = "/ronde/quorum-sizes/";
 constexpr TimeDelta kMinWriteInterval = 200ms;
 
+// Zero if the value is malformed.
+uint32_t ParseSize(const MetadataEntry& entry) {
+  const std::string_view text = entry.value;
+  uint32_t size = 0;
+  std::from_chars(text.begin(), text.end(), size);
+  return size;
+}
+
+// The smallest size in the last written majority of `entries`, which must not be empty. Any majority includes
+// a monitor that granted a node's last renewal, and so has its declaration.
+uint32_t ComputeMajoritySize(std::vector<MetadataEntry> entries) {
+  std::ranges::stable_sort(entries, std::greater(), &MetadataEntry::revision);
+  entries.resize(entries.size() / 2 + 1);
+  return ParseSize(std::ranges::min(entries, {}, ParseSize));
+}
+
 }  // namespace
 
 StoredQuorumSize::StoredQuorumSize(const SocketAddress& monitor_address, Scheduler& scheduler,
@@ -17,13 +33,24 @@ StoredQuorumSize::StoredQuorumSize(const SocketAddress& monitor_address, Schedul
       scheduler_(scheduler),
       metadata_store_(metadata_store) {}
 
+MetadataRange StoredQuorumSize::GetKey() const {
+  return {std::string(kQuorumSizePrefix), /*is_prefix=*/true};
+}
+
 void StoredQuorumSize::HandleRead(const std::vector<MetadataEntry>& entries) {
+  ReadOwnEntry(entries);
+  assumed_size_ = size_;
+  // The cluster may have grown while this monitor was down.
+  if (size_) assumed_size_ = std::max(*size_, ComputeMajoritySize(entries));
+}
+
+void StoredQuorumSize::ReadOwnEntry(const std::vector<MetadataEntry>& entries) {
   size_.reset();
   revision_ = 0;
-  if (entries.empty()) return;
-  revision_ = entries.front().revision;
-  const std::string_view text = entries.front().value;
-  std::from_chars(text.begin(), text.end(), size_.emplace());
+  const auto entry = std::ranges::find(entries, key_, &MetadataEntry::key);
+  if (entry == entries.end()) return;
+  revision_ = entry->revision;
+  size_ = ParseSize(*entry);
 }
 
 void StoredQuorumSize::UpdateSize(uint32_t size) {
@@ -35,7 +62,7 @@ void StoredQuorumSize::UpdateSize(uint32_t size) {
       {.conditions = {{key_, revision_}}, .writes = {{key_, std::to_string(size)}}, .reads = {{key_}}},
       guard_.Bind([this](const Result<MetadataResponse>& response) {
         next_write_time_ = scheduler_.GetNow() + kMinWriteInterval;
-        if (response) HandleRead(response->reads.at(0));
+        if (response) ReadOwnEntry(response->reads.at(0));
       }));
 }
 

@@ -12,18 +12,22 @@ class StoredQuorumSize {
  public:
   StoredQuorumSize(const SocketAddress& monitor_address, Scheduler& scheduler, MetadataStore& metadata_store);
 
-  const std::string& GetKey() const { return key_; }
-  // `entries` is the result of a read of the key.
+  // The key prefix of all monitors.
+  MetadataRange GetKey() const;
+  // `entries` is the result of a read of that prefix.
   void HandleRead(const std::vector<MetadataEntry>& entries);
-  // No value if the key is absent, and zero if it is malformed.
-  std::optional<uint32_t> GetSize() const { return size_; }
+  // The size to assume as of `HandleRead`. No value if this monitor's key was absent.
+  std::optional<uint32_t> GetSize() const { return assumed_size_; }
   // Writes `size` unless it is stored or a write is recent. Call it periodically after `HandleRead`.
   void UpdateSize(uint32_t size);
 
  private:
+  void ReadOwnEntry(const std::vector<MetadataEntry>& entries);
+
   const std::string key_;
   Scheduler& scheduler_;
   MetadataStore& metadata_store_;
+  std::optional<uint32_t> assumed_size_;
   std::optional<uint32_t> size_;
   Revision revision_ = 0;
   // A write with a condition on this revision may still be applied.
