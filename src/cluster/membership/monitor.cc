@@ -202,7 +202,7 @@ void Monitor::WriteKey() {
       scheduler_.GetNow() + (registration_revision_ ? kWriteRetryInterval : kFirstWriteRetryInterval);
   counters_.Increment("monitor_key_writes");
   metadata_store_.ExecuteTransaction(
-      {.writes = {{key_, std::string(kMonitorRecordVersion)}}, .reads = {{stored_quorum_size_.GetKey()}}},
+      {.writes = {{key_, std::string(kMonitorRecordVersion)}}, .reads = {stored_quorum_size_.GetRange()}},
       guard_.Bind([this](const Result<MetadataResponse>& response) {
         if (!response) return counters_.Increment("monitor_store_errors");
         if (registration_revision_) return;

@@ -33,7 +33,7 @@ StoredQuorumSize::StoredQuorumSize(const SocketAddress& monitor_address, Schedul
       scheduler_(scheduler),
       metadata_store_(metadata_store) {}
 
-MetadataRange StoredQuorumSize::GetKey() const {
+MetadataRange StoredQuorumSize::GetRange() const {
   return {std::string(kQuorumSizePrefix), /*is_prefix=*/true};
 }
 

@@ -13,7 +13,7 @@ class StoredQuorumSize {
   StoredQuorumSize(const SocketAddress& monitor_address, Scheduler& scheduler, MetadataStore& metadata_store);
 
   // The key prefix of all monitors.
-  MetadataRange GetKey() const;
+  MetadataRange GetRange() const;
   // `entries` is the result of a read of that prefix.
   void HandleRead(const std::vector<MetadataEntry>& entries);
   // The size to assume as of `HandleRead`. No value if this monitor's key was absent.
