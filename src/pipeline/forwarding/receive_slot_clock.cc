@@ -8,6 +8,8 @@ namespace {
 // A larger step in capture time, as from a successor whose wall clock is ahead, would make a receiver
 // schedule the frame far in the future.
 constexpr TimeDelta kMaxStepBeyondElapsedTime = 2s;
+// A client can relate an RTP timestamp only to one that is under 2^31 ticks, or 6.6 hours, older.
+constexpr TimeDelta kMaxOffsetAge = 1h;
 
 int64_t ConvertToTicks(TimeDelta duration) {
   return std::chrono::round<std::chrono::duration<int64_t, std::ratio<1, 90'000>>>(duration).count();
@@ -27,10 +29,15 @@ ReceiveSlotClock::Tick ReceiveSlotClock::AdvanceClock(SourceId source, FramePosi
   }
   last_ticks_ =
       std::max(last_ticks_ + 1, base_ticks_ + ConvertToTicks(position.capture_time - base_capture_time_));
+  const bool is_offset_old = position.capture_time - base_capture_time_ >= kMaxOffsetAge;
+  if (is_offset_old) {
+    base_capture_time_ = position.capture_time;
+    base_ticks_ = last_ticks_;
+  }
   source_ = source;
   last_position_ = position;
   last_frame_time_ = now;
-  return {static_cast<uint32_t>(last_ticks_), has_new_offset};
+  return {static_cast<uint32_t>(last_ticks_), has_new_offset || is_offset_old};
 }
 
 }  // namespace ronde

@@ -12,7 +12,8 @@ class ReceiveSlotClock {
  public:
   struct Tick {
     uint32_t rtp_timestamp = 0;
-    // True if the offset between capture time and RTP timestamp changed with this frame.
+    // True if the offset between capture time and RTP timestamp was set with this frame: after each change,
+    // and once an hour.
     bool has_new_offset = false;
   };
 

@@ -36,5 +36,25 @@ TEST(ReceiveSlotClockTest, StepsByElapsedTimeWhenSourceGenerationOrTimelineChang
   }
 }
 
+// A client subtracts the last announced timestamp, and reads the difference as a signed 32-bit number.
+TEST(ReceiveSlotClockTest, AnnouncedOffsetGivesCaptureTimeAcrossTimestampWraparounds) {
+  ReceiveSlotClock clock;
+  uint32_t announced_timestamp = 0;
+  TimeDelta announced_time{};
+  std::optional<uint32_t> previous_timestamp;
+  for (TimeDelta time{}; time < 30h; time += 1s) {
+    const ReceiveSlotClock::Tick tick =
+        clock.AdvanceClock(kFirstSource, {1, CaptureTime(time)}, kStartTime + time + time % 3s / 100);
+    if (tick.has_new_offset) {
+      announced_timestamp = tick.rtp_timestamp;
+      announced_time = time;
+    }
+    const auto tick_count = static_cast<int32_t>(tick.rtp_timestamp - announced_timestamp);
+    ASSERT_EQ(announced_time + TimeDelta(1s) * tick_count / 90'000, time);
+    ASSERT_EQ(tick.rtp_timestamp - previous_timestamp.value_or(tick.rtp_timestamp - 90'000), 90'000U);
+    previous_timestamp = tick.rtp_timestamp;
+  }
+}
+
 }  // namespace
 }  // namespace ronde

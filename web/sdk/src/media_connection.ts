@@ -137,7 +137,7 @@ export class MediaConnection {
   getSlotTrack(mid: string, source: string): MediaStreamTrack | undefined {
     const slot = this.slots[this.mids.indexOf(mid) - this.sources.length];
     const isUnshared = (this.timingsByMid.get(mid) ?? []).every((timing) => timing.source === source);
-    // The position is unknown again 10 s after the last frame, and 2^31 ticks after the last timing.
+    // The position is unknown again 10 s after the last frame.
     if (slot && this.getPosition(slot)?.source === source) this.playingSourcesByMid.set(mid, source);
     return isUnshared || this.playingSourcesByMid.get(mid) === source ? slot?.receiver.track : undefined;
   }
