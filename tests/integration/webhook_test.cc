@@ -131,12 +131,25 @@ TEST_F(UnreportedStayTest, LostStayEndsBeforeItsSuccessor) {
     guest.SendMessage(R"({"type": "leave"})");
   }
   EndOutage();
-  const auto count_events = [&](std::string_view type) {
-    return std::ranges::count_if(
-        events_, [&](const json::value& event) { return event.at("type").as_string() == type; });
-  };
-  ASSERT_EQ(count_events("participant.joined"), 6);
-  ExpectKnownIssue("FIX-96", count_events("participant.left") == 4);
+  for (const std::string identity : {"guest2", "guest3"}) {
+    std::vector<std::string> descriptions = DescribeEvents(events_);
+    std::erase_if(descriptions,
+                  [&](const std::string& text) { return text.find(identity) == std::string::npos; });
+    EXPECT_THAT(descriptions,
+                ElementsAre("participant.joined " + identity, "participant.left " + identity + " replaced",
+                            "participant.joined " + identity, "participant.left " + identity + " left"));
+  }
+}
+
+TEST_F(UnreportedStayTest, StayOutlastsCrashOfItsEdge) {
+  StartOutage();
+  Join("carol", node_indexes_[3]).CloseConnection();
+  world_.RunFor(8s);
+  cluster_.KillNode(node_indexes_[3]);
+  EndOutage();
+  const std::vector<std::string> descriptions = DescribeEvents(events_);
+  ASSERT_THAT(descriptions, testing::Contains("call.recovered"));
+  ExpectKnownIssue("CORE-60", std::ranges::count(descriptions, "participant.joined carol") == 1);
 }
 
 // A node without a part in the call has failed, and cannot be revoked.
@@ -187,7 +200,40 @@ TEST_F(WaitingWebhookTest, MeetingOutlastsCrashOfTheOwner) {
   cluster_.KillNode(api_node_index_);
   ASSERT_TRUE(cluster_.RestartNode(api_node_index_, EventDisk::kKept));
   EndOutage();
-  ExpectKnownIssue("FIX-94", !events_.empty());
+  world_.RunFor(15s);
+  EXPECT_THAT(DescribeEvents(events_), ElementsAre("call.started", "participant.joined alice",
+                                                   "participant.left alice left", "call.ended empty"));
+  EXPECT_EQ(repeated_event_count_, 0);
+}
+
+TEST_F(WaitingWebhookTest, StayContinuesThroughCrashOfTheOwner) {
+  Join("alice", (api_node_index_ + 2) % kNodeCount);
+  StayInCall("bob", 6s, /*sends_leave=*/true);
+  world_.RunFor(1s);
+  cluster_.KillNode(api_node_index_);
+  world_.RunFor(30s);
+  ASSERT_TRUE(cluster_.RestartNode(api_node_index_, EventDisk::kKept));
+  EndOutage();
+  EXPECT_THAT(DescribeEvents(events_),
+              ElementsAre("call.started", "participant.joined alice", "participant.joined bob",
+                          "participant.left bob left", "call.recovered"));
+}
+
+TEST_F(WaitingWebhookTest, MeetingsOutlastCrashOfAllNodes) {
+  StayInCall("alice", 6s, /*sends_leave=*/true);
+  world_.RunFor(12s);
+  StayInCall("bob", 3s, /*sends_leave=*/false);
+  for (int index = 0; index < kNodeCount; ++index) cluster_.KillNode(index);
+  EndOutage();
+  for (int restart_count = 0; restart_count < 2; ++restart_count) {
+    RestartAllNodes(EventDisk::kKept);
+    world_.RunFor(10s);
+  }
+  EXPECT_THAT(DescribeEvents(events_),
+              ElementsAre("call.started", "participant.joined alice", "participant.left alice left",
+                          "call.ended empty", "call.started", "participant.joined bob", "call.recovered",
+                          "participant.left bob timeout", "call.ended empty"));
+  EXPECT_EQ(repeated_event_count_, 0);
 }
 
 TEST_F(WaitingWebhookTest, MeetingsOutlastChangeOfTheOwner) {
@@ -195,7 +241,9 @@ TEST_F(WaitingWebhookTest, MeetingsOutlastChangeOfTheOwner) {
   world_.RunFor(40s);
   cluster_.DrainNode(api_node_index_);
   EndOutage();
-  ExpectKnownIssue("FIX-93", !events_.empty());
+  ASSERT_THAT(DescribeEvents(events_), ElementsAre("call.started", "participant.joined alice",
+                                                   "participant.left alice timeout", "call.ended empty"));
+  EXPECT_NEAR(events_[3].at("time_us").as_int64() - events_[2].at("time_us").as_int64(), 5e6, 1e5);
 }
 
 TEST_F(WaitingWebhookTest, PauseOfTheOwnerEndsNoStay) {

@@ -5,6 +5,8 @@
 #include <boost/json/parse.hpp>
 #include <boost/json/serialize.hpp>
 
+#include "base/hash.h"
+#include "base/serialization.h"
 #include "gateway/api/upload_json.h"
 
 namespace ronde {
@@ -18,6 +20,7 @@ constexpr TimeDelta kReplacementDelay = 3s;
 constexpr TimeDelta kReplacementConfirmationTimeout = 1s;
 constexpr size_t kMaxDepartedCount = 1000;
 constexpr size_t kMaxRecordingCount = 32;
+constexpr size_t kMaxReplayedBacklogCount = 32;
 
 std::string FormatEventId(uint64_t number, std::string_view suffix) {
   return fmt::format("{:016x}-{}", number, suffix);
@@ -98,6 +101,18 @@ void CallEventLog::AdvanceReplay(Timestamp time) {
 void CallEventLog::FinishReplay() {
   AdvanceReplay(scheduler_.GetNow());
   replay_time_.reset();
+  replay_seed_.reset();
+}
+
+void CallEventLog::AddReplayedBacklog(WallTime backlog_id) {
+  std::set<WallTime>& ids = state_.replayed_backlog_ids;
+  state_.version.second += ids.insert(backlog_id).second ? 1 : 0;
+  if (ids.size() > kMaxReplayedBacklogCount) ids.erase(ids.begin());
+}
+
+uint64_t CallEventLog::GenerateEventId(uint64_t key) {
+  return replay_seed_ ? ComputeHash(Serialize(std::tuple(call_id_, *replay_seed_, key)))
+                      : scheduler_.GenerateRandom();
 }
 
 void CallEventLog::ApplyReport(std::span<const Participant> participants,
@@ -141,6 +156,20 @@ void CallEventLog::ApplyReport(std::span<const Participant> participants,
     } else {
       RemoveParticipant(participant.id, reason);
     }
+  }
+}
+
+void CallEventLog::RemoveReplacedMembers(const std::set<ParticipantId>& lost_ids) {
+  for (const ParticipantId participant_id : lost_ids) {
+    const auto lost = state_.members.find(participant_id);
+    if (lost == state_.members.end()) continue;
+    const auto is_successor = [&](const CallEventState::Member& member) {
+      return member.identity == lost->second.identity &&
+             lost->second.DescribeJoin().HasJoinedBefore(member.DescribeJoin());
+    };
+    if (std::ranges::any_of(departed_members_, is_successor) ||
+        std::ranges::any_of(state_.members, [&](const auto& entry) { return is_successor(entry.second); }))
+      RemoveParticipant(participant_id, DepartureReason::kReplaced);
   }
 }
 
@@ -241,16 +270,17 @@ void CallEventLog::AddParticipant(const Participant& participant) {
     if (MayHaveDeparted(participant)) return;
     const json::object fields = {{"is_resumed", participant.IsResumed()}};
     if (state_.session_id == 0) {
-      state_.session_id = scheduler_.GenerateRandom() | 1;
+      state_.session_id = GenerateEventId() | 1;
       state_.session_start_time = participant.join_time;
       AddEvent(FormatEventId(state_.session_id, "started"), "call.started", fields);
     }
-    member = state_.members
-                 .emplace(participant.id,
-                          CallEventState::Member{scheduler_.GenerateRandom(), 0, participant.identity,
-                                                 participant.name, participant.join_time,
-                                                 /*is_replaced=*/false, participant.join_sequence})
-                 .first;
+    member =
+        state_.members
+            .emplace(participant.id,
+                     CallEventState::Member{GenerateEventId(ToInteger(participant.id)), 0,
+                                            participant.identity, participant.name, participant.join_time,
+                                            /*is_replaced=*/false, participant.join_sequence})
+            .first;
     AddParticipantEvent("joined", participant.id, fields);
   }
   if (participant.generation < member->second.generation) return;
@@ -267,7 +297,8 @@ void CallEventLog::RemoveParticipant(ParticipantId participant_id, DepartureReas
   if (reason != DepartureReason::kTimeout)
     departed.emplace_back(participant_id, state_.members.at(participant_id).generation);
   if (departed.size() > kMaxDepartedCount) departed.erase(departed.begin());
-  state_.members.erase(participant_id);
+  departed_members_.push_back(std::move(state_.members.extract(participant_id).mapped()));
+  if (departed_members_.size() > kMaxDepartedCount) departed_members_.pop_front();
   expiries_.erase(participant_id);
   empty_time_ = std::max(GetNow(), min_timeout_start_time_);
   if (state_.members.empty() && reason == DepartureReason::kCallEnded) EndSession(GetName(reason));
@@ -334,8 +365,7 @@ void CallEventLog::ReportSaveFault(const RecordingId& recording_id, std::optiona
   const std::string_view action = fault ? "not_saving" : "saving";
   json::object fields = {{"recording_id", recording_id}};
   if (fault) fields["reason"] = GetName(*fault);
-  AddEvent(FormatEventId(scheduler_.GenerateRandom(), action), fmt::format("recording.{}", action),
-           std::move(fields));
+  AddEvent(FormatEventId(GenerateEventId(), action), fmt::format("recording.{}", action), std::move(fields));
 }
 
 bool CallEventLog::ReportUpload(const RecordingId& recording_id, const UploadedCopy& copy) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/json/object.hpp>
+#include <deque>
 #include <map>
 #include <set>
 #include <vector>
@@ -17,6 +18,7 @@ inline constexpr TimeDelta kParticipantTimeout = 20s;
 inline constexpr TimeDelta kEmptyCallTimeout = 5s;
 // A queue with an older event is discarded.
 inline constexpr TimeDelta kMaxEventAge = 24h;
+inline constexpr size_t kMaxEventsPerCall = 20'000;
 
 struct WebhookEvent {
   uint64_t sequence = 0;
@@ -89,6 +91,10 @@ struct CallEventState {
   bool is_recovered = false;
   // Of any such response: see QueueLog.
   std::vector<EventLogVersion> delivered_versions;
+  // Of any such response: the BacklogRecords that the sender holds.
+  std::set<WallTime> held_backlog_ids;
+  // The latest BacklogRecords whose events this log has had, if they were copied.
+  std::set<WallTime> replayed_backlog_ids;
 
   EventLogVersion GetLogVersion() const { return {log_id.value_or(WallTime()), version}; }
   uint64_t GetFirstPendingSequence() const { return next_sequence - pending_events.size(); }
@@ -102,7 +108,7 @@ struct CallEventState {
   RONDE_SERIALIZE(version, owner, session_id, members, departed_generations, has_stopped_by_recording,
                   pending_events, next_sequence, lost_count, preceding_event_count, following_event_count,
                   session_start_time, log_id, is_uncommitted, unconfirmed_replacements, corrected_texts,
-                  is_recovered, delivered_versions)
+                  is_recovered, delivered_versions, held_backlog_ids, replayed_backlog_ids)
 };
 
 // Turns the edges' reports about one call into events. A successor continues from the state, and derives the
@@ -115,6 +121,8 @@ class CallEventLog {
                std::function<size_t()> get_capacity, std::optional<Timestamp> replay_start_time = {});
 
   void ApplyReport(std::span<const Participant> participants, std::span<const Departure> departures);
+  // Removes those of `lost_ids`, whose connections have ended, whose identity has had a later stay.
+  void RemoveReplacedMembers(const std::set<ParticipantId>& lost_ids);
   // `recordings` are all of the call from `FindFirstActiveRecording` on, and may include earlier ones.
   void ApplyRecordings(std::span<const RecordingSummary> recordings);
   std::optional<RecordingId> FindFirstActiveRecording() const;
@@ -136,6 +144,9 @@ class CallEventLog {
   void RestartTimeouts(Timestamp start_time);
   // In a replay: moves the log's clock to `time`, and applies the timeouts on the way.
   void AdvanceReplay(Timestamp time);
+  // In a replay: derives the IDs of the next events from `seed`, so that another replay repeats them.
+  void SetReplaySeed(uint64_t seed) { replay_seed_ = seed; }
+  void AddReplayedBacklog(WallTime backlog_id);
   // `participant` was present until `last_report_time`. Returns false unless it is a member's connection.
   bool ExtendTimeout(const Participant& participant, Timestamp last_report_time);
   // Returns the log's clock to the present.
@@ -167,6 +178,8 @@ class CallEventLog {
   };
 
   Timestamp GetNow() const { return replay_time_.value_or(scheduler_.GetNow()); }
+  // `key` distinguishes the events of one type that have the same replay seed.
+  uint64_t GenerateEventId(uint64_t key = 0);
   bool IsOverdue(const Expiry& expiry) const;
   void RestartTimeout(ParticipantId participant_id, const CallEventState::Member& member);
   // True if a report of `participant` must not start a stay.
@@ -193,6 +206,8 @@ class CallEventLog {
   Timestamp empty_time_;
   Timestamp min_timeout_start_time_;
   std::optional<Timestamp> replay_time_;
+  std::optional<uint64_t> replay_seed_;
+  std::deque<CallEventState::Member> departed_members_;  // The latest of this term.
   Epoch settings_version_{};
 };
 

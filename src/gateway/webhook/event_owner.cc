@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 #include "cluster/membership/messenger.h"
 #include "cluster/membership/rendezvous_hash.h"
 
@@ -17,10 +19,15 @@ constexpr TimeDelta kStoreSpacingPerEntry = 50us;
 // A shorter backlog is copied with each change, which release 0.2.0 understands.
 constexpr size_t kMinOmittedEventCount = 100;
 constexpr TimeDelta kExpiryInterval = 1s;
+// A join that is first reported this late shows that edges could not reach a controller.
+constexpr TimeDelta kMaxJoinReportDelay = 1s;
+// The other edges repeat their reports within this time.
+constexpr TimeDelta kDeferralDuration = 2s;
+// Lets events be delivered if joins are always overdue.
+constexpr TimeDelta kMinDeferralSpacing = 1s;
 // Finds a recording that started and stopped while no owner could look.
 constexpr TimeDelta kRecordingLookback = 1min;
 
-constexpr size_t kMaxEventsPerCall = 20'000;
 // Beyond the first, each call of the node is limited to the second.
 constexpr size_t kMaxEventsPerNode = 100'000;
 constexpr size_t kMinEventsPerCall = 10;
@@ -35,7 +42,7 @@ EventOwner::EventOwner(WebhookContext& context, CallId call_id, std::optional<Ca
     : context_(context),
       call_id_(std::move(call_id)),
       fetched_state_(std::move(local_copy)),
-      backlog_(context.scheduler) {
+      backlog_(std::in_place, context.scheduler, context.membership.GetSelf().identity) {
   HandleRecordingChange();
   HandleMembershipChange();
 }
@@ -66,29 +73,71 @@ const CallEventState* EventOwner::FindState() const {
   return fetched_state_ ? &*fetched_state_ : nullptr;
 }
 
+bool EventOwner::HasPreviousReleasePeer() const {
+  return std::ranges::any_of(peers_, [](const auto& entry) { return entry.second.drops_log_id; });
+}
+
+std::vector<Departure> EventOwner::GetUnappliedDepartures() const {
+  if (!backlog_) return {};
+  uint64_t copied_count = 0;
+  for (const auto& [node_id, peer] : peers_) {
+    if (node_id != context_.membership.GetSelf().identity.id)
+      copied_count = std::max(copied_count, peer.backlog_version.input_count);
+  }
+  return backlog_->GetRecord().ListDepartures(HasPreviousReleasePeer() ? 0 : copied_count);
+}
+
 void EventOwner::HandleReport(const EdgeReport& report, const CallSettings& settings) {
-  if (log_) log_->ApplySettings(settings);
-  if (!report.loss_times.empty() || !report.unreported_losses.empty())
-    return ApplyReport(ResolveLosses(report, settings), settings);
-  ApplyReport(report, settings);
+  if (!backlog_) log_->ApplySettings(settings);
+  BacklogRecord::Report resolved = ResolveLosses(report, settings);
+  if (HasOverdueStay(resolved)) DeferReports();
+  if (backlog_) return backlog_->AddReport(std::move(resolved), settings);
+  log_->ApplyReport(resolved.participants, resolved.departures);
+  log_->RemoveReplacedMembers(resolved.lost_ids);
 }
 
-void EventOwner::ApplyReport(const EdgeReport& report, const CallSettings& settings) {
-  log_ ? log_->ApplyReport(report.participants, report.departures) : backlog_->AddReport(report, settings);
+bool EventOwner::HasOverdueStay(const BacklogRecord::Report& report) const {
+  const WallTime min_join_time = context_.scheduler.GetWallTime() - kMaxJoinReportDelay;
+  const auto is_overdue = [&](const Participant& participant) {
+    return !participant.meeting && !participant.is_dialling && !participant.IsResumed() &&
+           participant.join_time < min_join_time &&
+           !(log_ && log_->GetState().members.contains(participant.id));
+  };
+  return std::ranges::any_of(report.participants, is_overdue) ||
+         std::ranges::any_of(report.departures, is_overdue, &Departure::participant);
 }
 
-EdgeReport EventOwner::ResolveLosses(const EdgeReport& report, const CallSettings& settings) {
+void EventOwner::DeferReports() {
+  const Timestamp now = context_.scheduler.GetNow();
+  if (now < deferral_end_time_ + kMinDeferralSpacing) return;
+  deferral_end_time_ = now + kDeferralDuration;
+  if (backlog_) return;
+  RestartTimeoutsAfterPause();
+  next_expiry_time_ = deferral_end_time_;
+  backlog_.emplace(context_.scheduler, context_.membership.GetSelf().identity);
+  for (auto& [node_id, peer] : peers_) peer.backlog_version = {};
+}
+
+// After a pause or a partition, the edges need time to report again.
+void EventOwner::RestartTimeoutsAfterPause() {
+  const Timestamp now = context_.scheduler.GetNow();
+  if (next_expiry_time_ < now - kExpiryInterval) log_->RestartTimeouts(now);
+}
+
+BacklogRecord::Report EventOwner::ResolveLosses(const EdgeReport& report, const CallSettings& settings) {
   const WallTime wall_time = context_.scheduler.GetWallTime();
-  EdgeReport resolved{.departures = report.departures};
+  BacklogRecord::Report resolved{.departures = report.departures};
   for (const Departure& loss : report.unreported_losses) {
     // An earlier report had a participant who names a meeting.
-    if (!loss.participant.meeting && !settings.FindEviction(loss.participant, wall_time))
-      resolved.participants.push_back(loss.participant);
+    if (loss.participant.meeting || settings.FindEviction(loss.participant, wall_time)) continue;
+    resolved.participants.push_back(loss.participant);
+    resolved.lost_ids.insert(loss.participant.id);
   }
   for (const Participant& participant : report.participants) {
-    if (const auto loss = report.loss_times.find(participant.id); log_ && loss != report.loss_times.end()) {
+    if (const auto loss = report.loss_times.find(participant.id); loss != report.loss_times.end()) {
       const TimeDelta age = std::clamp(wall_time - loss->second, TimeDelta(), kResumeGracePeriod);
-      if (log_->ExtendTimeout(participant, context_.scheduler.GetNow() - age)) continue;
+      if (log_ && log_->ExtendTimeout(participant, context_.scheduler.GetNow() - age)) continue;
+      resolved.lost_ids.insert(participant.id);
     }
     resolved.participants.push_back(participant);
   }
@@ -141,10 +190,9 @@ bool EventOwner::Advance() {
     next_expiry_time_ = Timestamp::min();
     return true;
   }
-  if (!log_) FetchCopies();
-  if (!log_) return true;
-  // After a pause or a partition, the edges need time to report again.
-  if (next_expiry_time_ < now - kExpiryInterval) log_->RestartTimeouts(now);
+  if (backlog_) AdvanceBacklog();
+  if (backlog_) return true;
+  RestartTimeoutsAfterPause();
   if (now >= next_expiry_time_) {
     next_expiry_time_ = now + kExpiryInterval;
     ReadSettings();
@@ -152,9 +200,7 @@ bool EventOwner::Advance() {
   }
   log_->ExpireReplacements();
   // A successor that drops `log_id` cannot note the log's delivery, so no disk may keep the log.
-  if (GetCommittedSequence() > 0 &&
-      std::ranges::none_of(peers_, [](const auto& entry) { return entry.second.drops_log_id; }))
-    log_->MarkCommitted();
+  if (GetCommittedSequence() > 0 && !HasPreviousReleasePeer()) log_->MarkCommitted();
   AdvanceRecovery();
   ReadRecordings();
   AnnounceUploads();
@@ -196,6 +242,8 @@ void EventOwner::FetchPage(NodeId node_id, bool is_recovered) {
     source.drops_log_id = !state || (!state->log_id && !state->is_uncommitted);
     if (!state) return;
     std::ranges::move(std::exchange(state->delivered_versions, {}), std::back_inserter(delivered_versions_));
+    source.unfetched_backlog_ids = std::exchange(state->held_backlog_ids, {});
+    source.may_hold_copy |= !source.unfetched_backlog_ids.empty();
     if (state->is_recovered) {
       source.may_hold_recovered_copy = state->log_id.has_value();
       const EventLogVersion log_version = state->GetLogVersion();
@@ -210,25 +258,95 @@ void EventOwner::FetchPage(NodeId node_id, bool is_recovered) {
            on_fetched);
 }
 
-void EventOwner::FetchCopies() {
-  backlog_->RecordTick();
+void EventOwner::FetchBacklogPage(NodeId node_id, WallTime backlog_id) {
+  CallPeer(node_id, FetchBacklogRequest{call_id_, backlog_id, fetched_backlogs_[backlog_id].inputs.size()},
+           [this, backlog_id](Peer& source, std::optional<BacklogRecord> page) {
+             if (!page || page->inputs.empty()) source.unfetched_backlog_ids.erase(backlog_id);
+             if (page) fetched_backlogs_[backlog_id].AddPage(*std::move(page));
+           });
+}
+
+bool EventOwner::FetchCopies() {
+  bool is_complete = true;
   for (const auto& [node_id, peer] : peers_) {
-    if (!peer.is_fetched && IsDue(peer)) FetchPage(node_id, /*is_recovered=*/false);
+    if (peer.is_fetched && peer.unfetched_backlog_ids.empty()) continue;
+    is_complete = false;
+    if (!IsDue(peer)) continue;
+    peer.is_fetched ? FetchBacklogPage(node_id, *peer.unfetched_backlog_ids.begin())
+                    : FetchPage(node_id, /*is_recovered=*/false);
   }
-  if (!std::ranges::all_of(peers_, [](const auto& entry) { return entry.second.is_fetched; })) return;
+  return is_complete;
+}
+
+void EventOwner::AdvanceBacklog() {
+  backlog_->RecordTick();
+  const bool is_fetched = log_ || FetchCopies();
+  if (!is_fetched || context_.scheduler.GetNow() < deferral_end_time_) return ReplicateBacklog();
+  if (!log_) StartLog();
+  if (std::exchange(is_backlog_sent_, false)) log_->AddReplayedBacklog(backlog_->GetRecord().id);
+  backlog_->ReplayInputs(*log_);
+  backlog_.reset();
+  log_->FinishReplay();
+  replayed_version_ = log_->GetState().version;
+}
+
+void EventOwner::ReplicateBacklog() {
+  const BacklogRecord& record = backlog_->GetRecord();
+  // A successor of release 0.2.0 would neither replay nor delete the copies.
+  if (record.inputs.empty() || HasPreviousReleasePeer()) return;
+  const auto holder_count = std::ranges::count_if(
+      peers_, [](const auto& entry) { return entry.second.backlog_version.input_count > 0; });
+  if (std::cmp_greater(holder_count, kBackupCount)) backlog_->MarkCommitted();
+  for (auto& [node_id, peer] : peers_) {
+    if ((!log_ && !peer.is_fetched) || !IsDue(peer) || peer.backlog_version == record.GetVersion()) continue;
+    is_backlog_sent_ = peer.may_hold_copy = true;
+    const StoreBacklogRequest request{
+        call_id_, record.CreatePage(peer.backlog_version.input_count), {node_id, peer.incarnation}};
+    CallPeer(node_id, request,
+             [version = request.page.GetVersion(), id = record.id, this](Peer& holder, uint64_t input_count) {
+               if (!backlog_ || backlog_->GetRecord().id != id) return;
+               holder.backlog_version = version;
+               holder.backlog_version.input_count = input_count;
+             });
+  }
+}
+
+void EventOwner::StartLog() {
   CallEventState state = std::exchange(fetched_state_, {}).value_or(CallEventState());
   const NodeIdentity previous_owner = std::exchange(state.owner, context_.membership.GetSelf().identity);
+  const BacklogRecords backlogs = std::exchange(fetched_backlogs_, {});
+  // Of the backlogs that need a replay. Each ends before the next one, even if their clocks differed.
+  std::map<WallTime, Timestamp> start_times;
+  Timestamp start_time = backlog_->GetStartTime();
+  for (const auto& [id, record] : backlogs | std::views::reverse) {
+    if (record.inputs.empty() || state.replayed_backlog_ids.contains(id) || IsDelivered({id})) continue;
+    start_time =
+        std::min(start_time - record.duration, backlog_->GetStartTime() - (backlog_->GetRecord().id - id));
+    start_times[id] = start_time;
+  }
   log_.emplace(
       call_id_, std::move(state), context_.scheduler, context_.counters,
       [this] {
         return context_.pending_event_count < kMaxEventsPerNode ? kMaxEventsPerCall : kMinEventsPerCall;
       },
-      backlog_->GetStartTime());
+      start_time);
   if (!context_.membership.IsLive(previous_owner)) log_->ReportRecovery();
+  for (const auto& [id, record] : backlogs) {
+    log_->AddReplayedBacklog(id);
+    if (!start_times.contains(id)) continue;
+    log_->RestartTimeouts(start_times.at(id));
+    record.ReplayInputs(*log_, start_times.at(id));
+    if (record.owner != previous_owner && !context_.membership.IsLive(record.owner)) log_->ReportRecovery();
+  }
+  log_->RestartTimeouts(backlog_->GetStartTime());
+  // A holder that has restarted offers the own backlog as a recovered state.
+  if (is_backlog_sent_) log_->AddReplayedBacklog(backlog_->GetRecord().id);
   AppendRecoveredCopies();
-  backlog_->ReplayInputs(*log_);
-  backlog_.reset();
-  log_->FinishReplay();
+}
+
+bool EventOwner::IsDelivered(const EventLogVersion& log_version) const {
+  return std::ranges::any_of(
+      delivered_versions_, [&](const EventLogVersion& delivered) { return delivered.Includes(log_version); });
 }
 
 void EventOwner::AppendRecoveredCopies() {
@@ -246,11 +364,9 @@ void EventOwner::AppendRecoveredCopies() {
     const EventLogVersion& log_version = copy->removal.log_version;
     // An owner of release 0.2.0 keeps only the session's ID.
     const bool is_continued = state.GetLogVersion().Includes(log_version) ||
+                              state.replayed_backlog_ids.contains(log_version.log_id) ||
                               (state.session_id != 0 && state.session_id == copy->state->session_id);
-    const auto includes_copy = [&](const EventLogVersion& delivered) {
-      return delivered.Includes(log_version);
-    };
-    if (!is_continued && std::ranges::none_of(delivered_versions_, includes_copy)) {
+    if (!is_continued && !IsDelivered(log_version)) {
       // A listing that is in progress may omit the copy's recordings.
       if (state.session_id != 0 || is_reading_recordings_) continue;
       log_->AppendRecoveredState(*std::move(copy->state));
@@ -258,7 +374,7 @@ void EventOwner::AppendRecoveredCopies() {
       HandleRecordingChange();
     }
     copy->state.reset();
-    copy->removal.is_delivered = !is_continued;
+    copy->removal.is_delivered = !is_continued || state.replayed_backlog_ids.contains(log_version.log_id);
     copy->end_sequence = state.next_sequence;
   }
 }
@@ -321,8 +437,9 @@ void EventOwner::FinishRecordingRead(bool is_ok) {
 void EventOwner::ReplicateState(bool is_finished) {
   const CallEventState& state = log_->GetState();
   // A former backup keeps its copy until the current ones have one.
-  const bool is_replicated = std::ranges::all_of(
-      peers_, [](const auto& entry) { return !entry.second.is_backup || entry.second.version; });
+  const bool is_replicated = std::ranges::all_of(peers_, [this](const auto& entry) {
+    return !entry.second.is_backup || entry.second.version >= replayed_version_;
+  });
   for (auto& [node_id, peer] : peers_) {
     if (!IsDue(peer)) continue;
     if (peer.is_backup && !is_finished && peer.version != state.version) {
@@ -333,7 +450,7 @@ void EventOwner::ReplicateState(bool is_finished) {
       peer.can_update = false;
       peer.end_sequence = 0;
       peer.final_sequence = 0;
-      StoreEventsRequest request{call_id_};
+      StoreEventsRequest request{.call_id = call_id_, .replayed_backlog_ids = state.replayed_backlog_ids};
       if (is_finished && state.next_sequence > 0) request.delivered_version = state.GetLogVersion();
       CallPeer(node_id, request, [](Peer& holder, std::monostate) { holder.may_hold_copy = false; });
     }

@@ -22,6 +22,8 @@ struct WebhookContext : ControllerContext {
 // The events of one call, on the node of its controller:
 //
 //   1. It fetches the newest copy from the next nodes in the rendezvous order. All of them must answer.
+//      Meanwhile it copies its ReportBacklog to those that have. It then replays its predecessors' backlogs
+//      and its own.
 //   2. It copies each change to the next two. An event is committed once both have it.
 //   3. It sends committed events, one request at a time, until the receiver acknowledges them.
 //   4. It deletes the copies when nothing is left.
@@ -48,9 +50,8 @@ class EventOwner {
   size_t CountPendingEvents() const { return log_ ? log_->GetState().pending_events.size() : 0; }
   // Null until the fetch has found a copy or has ended.
   const CallEventState* FindState() const;
-  std::vector<Departure> GetUnappliedDepartures() const {
-    return backlog_ ? backlog_->ListDepartures() : std::vector<Departure>();
-  }
+  // Returns the departures that a successor cannot fetch from another node.
+  std::vector<Departure> GetUnappliedDepartures() const;
 
  private:
   struct RecoveredCopy {
@@ -73,6 +74,8 @@ class EventOwner {
     Timestamp next_request_time;
     Timestamp next_whole_copy_time;
     EventPageAssembler fetched_pages;
+    std::set<WallTime> unfetched_backlog_ids;
+    BacklogRecord::Version backlog_version;  // Of its copy of `backlog_`.
     // Of the state that it has acknowledged.
     std::optional<std::pair<uint64_t, uint64_t>> version;
     uint64_t end_sequence = 0;
@@ -92,12 +95,24 @@ class EventOwner {
   template <typename Request, typename Callback>
   void CallPeer(NodeId node_id, const Request& request, const Callback& on_success);
   bool IsDue(const Peer& peer) const;
-  void FetchCopies();
+  // Returns true once all peers have answered.
+  bool FetchCopies();
+  void FetchBacklogPage(NodeId node_id, WallTime backlog_id);
+  bool HasPreviousReleasePeer() const;
+  // True if `report` has a stay that began well before any controller learned of it.
+  bool HasOverdueStay(const BacklogRecord::Report& report) const;
+  // Collects the reports in `backlog_` for a while, since other edges may have earlier stays.
+  void DeferReports();
+  void RestartTimeoutsAfterPause();
+  void AdvanceBacklog();
+  void ReplicateBacklog();
+  // Creates `log_` from the fetched state and the predecessors' backlogs.
+  void StartLog();
   // Returns the participants whose stay or timeout `report` starts now, and its departures. The timeout of a
   // member who was lost starts at the loss instead.
-  EdgeReport ResolveLosses(const EdgeReport& report, const CallSettings& settings);
-  void ApplyReport(const EdgeReport& report, const CallSettings& settings);
+  BacklogRecord::Report ResolveLosses(const EdgeReport& report, const CallSettings& settings);
   void FetchPage(NodeId node_id, bool is_recovered);
+  bool IsDelivered(const EventLogVersion& log_version) const;
   void AppendRecoveredCopies();
   void AdvanceRecovery();
   void ReadSettings();
@@ -115,7 +130,11 @@ class EventOwner {
   std::optional<CallEventState> fetched_state_;
   // Those that the fetched nodes know, and those that were appended to `log_`.
   std::vector<EventLogVersion> delivered_versions_;
-  std::optional<ReportBacklog> backlog_;  // Until there is `log_`.
+  std::optional<ReportBacklog> backlog_;  // Until there is `log_`, and until `deferral_end_time_`.
+  bool is_backlog_sent_ = false;
+  Timestamp deferral_end_time_ = Timestamp::min();
+  BacklogRecords fetched_backlogs_;
+  std::pair<uint64_t, uint64_t> replayed_version_;  // Of `log_` after its last replay.
   std::map<RecordingId, PendingUpload> pending_uploads_;
   std::optional<CallEventLog> log_;
   Timestamp next_expiry_time_;

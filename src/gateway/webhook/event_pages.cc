@@ -2,13 +2,9 @@
 
 #include <fmt/format.h>
 
-#include "cluster/transport/lane.h"
-
 namespace ronde {
 namespace {
 
-// The rest of a message is for the call's members.
-constexpr size_t kMaxPageSize = kMaxPeerMessageSize / 2;
 constexpr size_t kEventOverhead = 32;
 
 }  // namespace
@@ -18,7 +14,7 @@ CallEventState CreateEventPage(const CallEventState& state, size_t first_index) 
   std::vector<WebhookEvent>& events = page.pending_events;
   events.erase(events.begin(), events.begin() + static_cast<ptrdiff_t>(std::min(first_index, events.size())));
   size_t event_count = 0;
-  for (size_t size = 0; event_count < events.size() && size < kMaxPageSize; ++event_count)
+  for (size_t size = 0; event_count < events.size() && size < kMaxEventPageSize; ++event_count)
     size += events[event_count].text.size() + kEventOverhead;
   page.preceding_event_count = first_index;
   page.following_event_count = events.size() - event_count;
@@ -29,7 +25,7 @@ CallEventState CreateEventPage(const CallEventState& state, size_t first_index) 
 bool FitsInOnePage(std::span<const WebhookEvent> events) {
   size_t size = 0;
   for (const WebhookEvent& event : events) size += event.text.size() + kEventOverhead;
-  return size <= kMaxPageSize;
+  return size <= kMaxEventPageSize;
 }
 
 Result<std::optional<CallEventState>> EventPageAssembler::AddPage(CallEventState page) {

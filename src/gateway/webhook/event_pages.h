@@ -2,9 +2,13 @@
 
 // A call's pending events can exceed the size of a message between nodes, so its state is copied in pages.
 
+#include "cluster/transport/lane.h"
 #include "gateway/webhook/call_event_log.h"
 
 namespace ronde {
+
+// The rest of a message is for the call's members.
+inline constexpr size_t kMaxEventPageSize = kMaxPeerMessageSize / 2;
 
 // Returns `state` with as many events from `first_index` on as fit one message.
 CallEventState CreateEventPage(const CallEventState& state, size_t first_index);

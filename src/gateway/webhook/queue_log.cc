@@ -18,8 +18,9 @@ constexpr size_t kMaxListedDeliveredCount = 100;
 
 }  // namespace
 
-QueueLog::QueueLog(Scheduler& scheduler, Disk& disk, Incarnation incarnation)
+QueueLog::QueueLog(Scheduler& scheduler, Disk& disk, Counters& counters, Incarnation incarnation)
     : scheduler_(scheduler),
+      counters_(counters),
       incarnation_(incarnation),
       log_(scheduler, disk, ".events", kMaxLogSize, std::bind_front(&QueueLog::LoadChange, this)) {}
 
@@ -32,11 +33,17 @@ void QueueLog::LoadChange(ByteView record) {
   }
   auto& states = recovered_states_[change->call_id];
   if (change->is_removed) {
-    states.erase(change->incarnation);
+    states.erase({change->incarnation, change->backlog_id});
     if (states.empty()) recovered_states_.erase(change->call_id);
     return;
   }
-  auto& [state, first_sequence] = states[change->incarnation];
+  auto& [state, first_sequence, backlog] = states[{change->incarnation, change->backlog_id}];
+  if (change->backlog_page) {
+    const uint64_t input_count = change->backlog_page->GetVersion().input_count;
+    if (!backlog.AddPage(*std::move(change->backlog_page)))
+      state.lost_count = input_count - backlog.inputs.size();
+    return;
+  }
   first_sequence = change->first_sequence;
   std::vector<WebhookEvent> events = std::exchange(state.pending_events, {});
   const auto find_event = [&](uint64_t sequence) {
@@ -55,13 +62,28 @@ void QueueLog::LoadChange(ByteView record) {
   state.pending_events = std::move(events);
 }
 
+CallEventState QueueLog::ReplayBacklog(const CallId& call_id, const BacklogRecord& backlog) {
+  const Timestamp start_time = scheduler_.GetNow() - (scheduler_.GetWallTime() - backlog.id);
+  CallEventLog log(
+      call_id, {.log_id = backlog.id, .is_recovered = true}, scheduler_, counters_,
+      [] { return kMaxEventsPerCall; }, start_time);
+  backlog.ReplayInputs(log, start_time);
+  return log.GetState();
+}
+
 std::optional<std::vector<CallId>> QueueLog::FinishLoading() {
   if (log_.IsLoading() || std::exchange(is_loaded_, true)) return std::nullopt;
   std::vector<CallId> call_ids;
   for (auto& [call_id, states] : recovered_states_) {
+    for (auto& [origin, recovered] : states) {
+      if (!origin.backlog_id) continue;
+      const uint64_t lost_count = recovered.state.lost_count;
+      recovered.state = ReplayBacklog(call_id, std::exchange(recovered.backlog, {}));
+      recovered.state.lost_count += lost_count;
+    }
     std::erase_if(states, [](const auto& entry) { return !entry.second.state.log_id; });
     if (!states.empty()) call_ids.push_back(call_id);
-    for (auto& [incarnation, recovered] : states) {
+    for (auto& [origin, recovered] : states) {
       CallEventState& state = recovered.state;
       state.is_recovered = true;
       // A damaged or expired file leaves a hole.
@@ -83,7 +105,10 @@ void QueueLog::RemoveRecoveredState(const CallId& call_id, const EventLogVersion
   auto& states = recovered_states_.at(call_id);
   std::erase_if(states, [&](const auto& entry) {
     if (!log_version.Includes(entry.second.state.GetLogVersion())) return false;
-    AppendChange({.call_id = call_id, .incarnation = entry.first, .is_removed = true});
+    AppendChange({.call_id = call_id,
+                  .incarnation = entry.first.incarnation,
+                  .is_removed = true,
+                  .backlog_id = entry.first.backlog_id});
     return true;
   });
   if (states.empty()) recovered_states_.erase(call_id);
@@ -174,6 +199,26 @@ void QueueLog::WriteEvents(const CallId& call_id, const CallEventState& state, W
     AppendChange({call_id, first_sequence, {part.begin(), part.end()}, incarnation_});
     events = events.subspan(part.size());
   }
+}
+
+void QueueLog::WriteBacklog(const CallId& call_id, const BacklogRecord& backlog, size_t first_index) {
+  Change change{.call_id = call_id, .incarnation = incarnation_, .backlog_id = backlog.id};
+  while (!change.backlog_page || first_index < backlog.inputs.size()) {
+    change.backlog_page = backlog.CreatePage(first_index);
+    first_index += change.backlog_page->inputs.size();
+    AppendChange(change);
+  }
+}
+
+void QueueLog::RemoveBacklog(const CallId& call_id, WallTime backlog_id) {
+  AddDeliveredVersion(call_id, {backlog_id, {std::numeric_limits<uint64_t>::max(), 0}});
+  AppendChange(
+      {.call_id = call_id, .incarnation = incarnation_, .is_removed = true, .backlog_id = backlog_id});
+}
+
+void QueueLog::RecoverBacklog(const CallId& call_id, const BacklogRecord& backlog) {
+  recovered_states_[call_id][{incarnation_, backlog.id}] =
+      is_loaded_ ? RecoveredState{ReplayBacklog(call_id, backlog)} : RecoveredState{.backlog = backlog};
 }
 
 void QueueLog::AppendChange(const Change& change) {

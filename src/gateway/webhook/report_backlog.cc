@@ -6,72 +6,67 @@ namespace {
 // Those beyond the limit leave by timeout.
 constexpr size_t kMaxDepartureCount = 20'000;
 constexpr TimeDelta kMaxTickInterval = 1s;
+// Each step of the record's duration costs a request per holder.
+constexpr TimeDelta kDurationStep = 1s;
+// After this time without an input, no timeout is left that could cause an event.
+constexpr TimeDelta kMaxEventDelay = kParticipantTimeout + kEmptyCallTimeout;
 
 }  // namespace
 
-void ReportBacklog::AddReport(const EdgeReport& report, const CallSettings& settings) {
-  const Timestamp now = scheduler_.GetNow();
+void ReportBacklog::AppendInput(BacklogRecord::Input input) {
+  record_.inputs.push_back(std::move(input));
+  record_.duration = last_input_offset_ = GetOffset();
+}
+
+void ReportBacklog::AddReport(BacklogRecord::Report report, const CallSettings& settings) {
+  const TimeDelta offset = GetOffset();
   if (settings.version > settings_version_) {
     settings_version_ = settings.version;
-    inputs_.emplace(now, settings);
+    AppendInput({offset, settings});
   }
-  const auto input = inputs_.emplace(now, Report());
-  auto& changes = std::get<Report>(input->second);
-  for (const Participant& participant : report.participants) {
-    auto& [entry, index] = entries_by_connection_[{participant.id, participant.generation}];
-    if (entry != nullptr && now - entry->last_report_times[index] < kParticipantTimeout &&
-        entry->participants[index].is_dialling == participant.is_dialling &&
-        entry->participants[index].is_unconfirmed == participant.is_unconfirmed) {
-      entry->last_report_times[index] = now;
-      continue;
-    }
-    entry = &changes;
-    index = changes.participants.size();
-    changes.participants.push_back(participant);
-    changes.last_report_times.push_back(now);
-  }
-  for (const Departure& departure : report.departures) {
-    if (departure_count_++ < kMaxDepartureCount) changes.departures.push_back(departure);
-    entries_by_connection_.erase({departure.participant.id, departure.participant.generation});
-  }
-  if (changes.participants.empty() && changes.departures.empty()) inputs_.erase(input);
+  std::erase_if(report.participants, [&](const Participant& participant) {
+    const Presence presence{offset, participant.is_dialling, participant.is_unconfirmed};
+    const auto [entry, is_new] = presences_.try_emplace({participant.id, participant.generation}, presence);
+    const Presence previous = std::exchange(entry->second, presence);
+    const bool has_timed_out = offset - previous.last_report_offset >= kParticipantTimeout;
+    if (has_timed_out)
+      AppendInput({offset, BacklogRecord::Silence{entry->first, previous.last_report_offset}});
+    return !is_new && !has_timed_out && previous.is_dialling == presence.is_dialling &&
+           previous.is_unconfirmed == presence.is_unconfirmed;
+  });
+  report.departures.resize(std::min(report.departures.size(), kMaxDepartureCount - departure_count_));
+  departure_count_ += report.departures.size();
+  for (const Departure& departure : report.departures)
+    presences_.erase({departure.participant.id, departure.participant.generation});
+  if (!report.participants.empty() || !report.departures.empty()) AppendInput({offset, std::move(report)});
 }
 
 void ReportBacklog::AddSaveFault(const RecordingId& recording_id, std::optional<SaveFault> fault) {
-  inputs_.emplace(scheduler_.GetNow(), SaveFaultChange{recording_id, fault});
+  AppendInput({GetOffset(), BacklogRecord::SaveFaultChange{recording_id, fault}});
+}
+
+void ReportBacklog::RecordSilences(TimeDelta min_duration) {
+  const TimeDelta offset = GetOffset();
+  std::erase_if(presences_, [&](const auto& entry) {
+    if (offset - entry.second.last_report_offset < min_duration) return false;
+    AppendInput({offset, BacklogRecord::Silence{entry.first, entry.second.last_report_offset}});
+    return true;
+  });
 }
 
 void ReportBacklog::RecordTick() {
-  const Timestamp now = scheduler_.GetNow();
-  if (now - last_tick_time_ > kMaxTickInterval) inputs_.emplace(last_tick_time_, Pause{now});
-  last_tick_time_ = now;
+  const TimeDelta offset = GetOffset();
+  if (offset - last_tick_offset_ > kMaxTickInterval)
+    AppendInput({last_tick_offset_, BacklogRecord::Pause{offset}});
+  last_tick_offset_ = offset;
+  RecordSilences(kParticipantTimeout);
+  if (offset - record_.duration >= kDurationStep && record_.duration <= last_input_offset_ + kMaxEventDelay)
+    record_.duration = offset;
 }
 
-std::vector<Departure> ReportBacklog::ListDepartures() const {
-  std::vector<Departure> departures;
-  for (const auto& [time, input] : inputs_) {
-    if (const auto* report = std::get_if<Report>(&input))
-      std::ranges::copy(report->departures, std::back_inserter(departures));
-  }
-  return departures;
-}
-
-void ReportBacklog::ReplayInputs(CallEventLog& log) const {
-  for (const auto& [time, input] : inputs_) {
-    log.AdvanceReplay(time);
-    if (const auto* report = std::get_if<Report>(&input)) {
-      log.ApplyReport(report->participants, report->departures);
-      for (size_t index = 0; index < report->participants.size(); ++index)
-        log.ExtendTimeout(report->participants[index], report->last_report_times[index]);
-    } else if (const auto* settings = std::get_if<CallSettings>(&input)) {
-      log.ApplySettings(*settings);
-    } else if (const auto* change = std::get_if<SaveFaultChange>(&input)) {
-      log.ReportRecordingStart(change->recording_id);
-      log.ReportSaveFault(change->recording_id, change->fault);
-    } else {
-      log.RestartTimeouts(std::get<Pause>(input).end_time);
-    }
-  }
+void ReportBacklog::ReplayInputs(CallEventLog& log) {
+  RecordSilences({});
+  record_.ReplayInputs(log, start_time_);
 }
 
 }  // namespace ronde

@@ -1,48 +1,45 @@
 #pragma once
 
-#include <variant>
-
-#include "gateway/webhook/call_event_log.h"
+#include "gateway/webhook/backlog_record.h"
 
 namespace ronde {
 
-// What an event owner learns before it has fetched its call's log. The fetch can last for a whole outage, so
-// each input keeps its time, and a report that repeats a participant only extends that participant's entry.
+// Records what an event owner learns while it cannot apply it to its call's log. That can last for a whole
+// outage, so each input keeps its time, and a report that only repeats its participants adds none.
 class ReportBacklog {
  public:
-  explicit ReportBacklog(Scheduler& scheduler)
-      : scheduler_(scheduler), start_time_(scheduler.GetNow()), last_tick_time_(start_time_) {}
+  ReportBacklog(Scheduler& scheduler, const NodeIdentity& owner)
+      : scheduler_(scheduler), start_time_(scheduler.GetNow()), record_{scheduler.GetWallTime(), owner} {}
 
-  void AddReport(const EdgeReport& report, const CallSettings& settings);
+  void AddReport(BacklogRecord::Report report, const CallSettings& settings);
   void AddSaveFault(const RecordingId& recording_id, std::optional<SaveFault> fault);
   // Call several times a second while this node holds a lease. In a longer pause, no timeout runs.
   void RecordTick();
+  void MarkCommitted() { record_.is_committed = true; }
 
   Timestamp GetStartTime() const { return start_time_; }
-  std::vector<Departure> ListDepartures() const;
-  // Causes the events that `log` would have had. Its replay must have started at `GetStartTime`.
-  void ReplayInputs(CallEventLog& log) const;
+  const BacklogRecord& GetRecord() const { return record_; }
+  // Ends the record, and causes the events that `log` would have had.
+  void ReplayInputs(CallEventLog& log);
 
  private:
-  struct Report {
-    std::vector<Participant> participants;
-    std::vector<Timestamp> last_report_times;  // One per participant.
-    std::vector<Departure> departures;
+  struct Presence {
+    TimeDelta last_report_offset;
+    bool is_dialling;
+    bool is_unconfirmed;
   };
-  struct SaveFaultChange {
-    RecordingId recording_id;
-    std::optional<SaveFault> fault;
-  };
-  struct Pause {
-    Timestamp end_time;
-  };
+
+  TimeDelta GetOffset() const { return scheduler_.GetNow() - start_time_; }
+  void AppendInput(BacklogRecord::Input input);
+  // Ends the presence of the connections that no report has named for `min_duration`.
+  void RecordSilences(TimeDelta min_duration);
 
   Scheduler& scheduler_;
   const Timestamp start_time_;
-  Timestamp last_tick_time_;
-  std::multimap<Timestamp, std::variant<Report, CallSettings, SaveFaultChange, Pause>> inputs_;
-  // Each participant's latest entry in `inputs_`, and its index there.
-  std::map<std::pair<ParticipantId, uint32_t>, std::pair<Report*, size_t>> entries_by_connection_;
+  BacklogRecord record_;
+  TimeDelta last_tick_offset_{};
+  TimeDelta last_input_offset_{};
+  std::map<BacklogRecord::Connection, Presence> presences_;
   Epoch settings_version_{};
   size_t departure_count_ = 0;
 };

@@ -4,7 +4,7 @@
 // node of its controller. A node answers `FetchEvents` and `StoreEvents` only from the owner in its own view,
 // so once it has answered a successor, the predecessor can commit nothing more.
 
-#include "gateway/webhook/call_event_log.h"
+#include "gateway/webhook/backlog_record.h"
 
 namespace ronde {
 
@@ -28,7 +28,29 @@ struct StoreEventsRequest {
   // A retransmission can reach a restarted node after the owner has deleted the other copies.
   std::optional<NodeIdentity> holder;
   std::optional<EventLogVersion> delivered_version;  // Of a deletion because nothing is left.
-  RONDE_SERIALIZE(call_id, state, holder, delivered_version)
+  // Of a deletion: see CallEventState. Each complete request also ends the receiver's BacklogRecords.
+  std::set<WallTime> replayed_backlog_ids;
+  RONDE_SERIALIZE(call_id, state, holder, delivered_version, replayed_backlog_ids)
+};
+
+struct StoreBacklogRequest {
+  static constexpr MessageType kType{"webhook.store_backlog", Lane::kBulk};
+  using Response = uint64_t;  // The number of the record's inputs that the receiver has.
+
+  CallId call_id;
+  BacklogRecord page;
+  NodeIdentity holder;
+  RONDE_SERIALIZE(call_id, page, holder)
+};
+
+struct FetchBacklogRequest {
+  static constexpr MessageType kType{"webhook.fetch_backlog", Lane::kBulk};
+  using Response = std::optional<BacklogRecord>;  // A page. One without inputs is the last.
+
+  CallId call_id;
+  WallTime backlog_id;
+  uint64_t first_index = 0;
+  RONDE_SERIALIZE(call_id, backlog_id, first_index)
 };
 
 struct RemoveRecoveredEventsRequest {
@@ -69,7 +91,7 @@ struct EventCopyNotice {
   using Response = std::monostate;
 
   CallId call_id;
-  // What edges reported to the sender while it owned the call and was still fetching its events.
+  // What edges reported to the sender while it owned the call, and is in no log or copied BacklogRecord.
   std::vector<Departure> departures;
   bool is_recovered = false;  // The copy is from the sender's disk.
   RONDE_SERIALIZE(call_id, departures, is_recovered)

@@ -30,7 +30,8 @@ WebhookService::WebhookService(const ControllerContext& context, RecordingServic
       tick_timer_(context.scheduler, [this] { RunTick(); }) {
   if (handoff_ != nullptr) AdoptHandoff();
   if (context.disk != nullptr) {
-    queue_log_.emplace(context.scheduler, *context.disk, context.membership.GetSelf().identity.incarnation);
+    queue_log_.emplace(context.scheduler, *context.disk, context.counters,
+                       context.membership.GetSelf().identity.incarnation);
     load_deadline_ = context.scheduler.GetNow() + kLoadTimeout;
   }
   Messenger& messenger = context_.messenger;
@@ -53,6 +54,14 @@ WebhookService::WebhookService(const ControllerContext& context, RecordingServic
       [this](const MessageSender& sender, UpdateEventsRequest request, const auto& responder) {
         responder(UpdateCopy(sender, std::move(request)));
       }));
+  registrations_.push_back(messenger.RegisterRequestHandler<FetchBacklogRequest>(
+      [this](const MessageSender& sender, const FetchBacklogRequest& request, const auto& responder) {
+        responder(FetchBacklog(sender, request));
+      }));
+  registrations_.push_back(messenger.RegisterRequestHandler<StoreBacklogRequest>(
+      [this](const MessageSender& sender, StoreBacklogRequest request, const auto& responder) {
+        responder(StoreBacklog(sender, std::move(request)));
+      }));
   registrations_.push_back(messenger.RegisterRequestHandler<EventCopyNotice>(
       [this](const MessageSender& sender, const EventCopyNotice& notice, const auto& responder) {
         const NodeIdentity& self = context_.membership.GetSelf().identity;
@@ -69,6 +78,7 @@ WebhookService::WebhookService(const ControllerContext& context, RecordingServic
 
 WebhookService::~WebhookService() {
   if (handoff_ == nullptr) return;
+  handoff_->backlogs = std::move(backlogs_);
   for (auto& [call_id, copy] : copies_) handoff_->states[call_id] = std::move(copy.state);
   for (const auto& [call_id, owner] : owners_) {
     if (const CallEventState* state = owner.FindState()) handoff_->states[call_id] = *state;
@@ -81,12 +91,14 @@ void WebhookService::AdoptHandoff() {
   WebhookHandoff previous = std::exchange(*handoff_, {generation});
   if (previous.cluster_generation.value_or(generation) == generation) return;
   takeover_time_ = context_.scheduler.GetNow() + kTakeoverDelayAfterRestore;
+  backlogs_ = std::move(previous.backlogs);
+  for (const auto& [call_id, backlogs] : backlogs_) previous.states.try_emplace(call_id);
   for (auto& [call_id, state] : previous.states)
     copies_[call_id] = {std::move(state), {SelectController(context_.membership, call_id)}};
 }
 
 void WebhookService::HandleReport(const EdgeReport& report, const CallSettings& settings) {
-  if (report.participants.empty() && report.departures.empty()) return;
+  if (report.participants.empty() && report.departures.empty() && report.unreported_losses.empty()) return;
   if (EventOwner* owner = GetOwner(report.call_id)) owner->HandleReport(report, settings);
 }
 
@@ -117,6 +129,12 @@ Status WebhookService::CheckOwner(const CallId& call_id, const NodeIdentity& nod
                fmt::format("node_id={} does not own the events of call_id={}", ToInteger(node.id), call_id)};
 }
 
+Status WebhookService::CheckHolder(const CallId& call_id, const std::optional<NodeIdentity>& holder) const {
+  if (!holder || holder == context_.membership.GetSelf().identity) return kOk;
+  return Error{ErrorCode::kStaleEpoch,
+               fmt::format("the events of call_id={} are for an earlier incarnation", call_id)};
+}
+
 EventOwner* WebhookService::GetOwner(const CallId& call_id) {
   if (const auto owner = owners_.find(call_id); owner != owners_.end()) return &owner->second;
   if (!CheckOwner(call_id, context_.membership.GetSelf().identity)) return nullptr;
@@ -134,7 +152,8 @@ Result<std::optional<CallEventState>> WebhookService::FetchCopy(const NodeIdenti
   if (const Status status = CheckOwner(request.call_id, sender); !status) return status.GetError();
   if (IsLoading()) return Error{ErrorCode::kUnavailable, "the node is reading its webhook queues"};
   const auto copy = request.is_recovered ? copies_.end() : copies_.find(request.call_id);
-  const CallEventState* state = copy != copies_.end() ? &copy->second.state : nullptr;
+  const CallEventState* state =
+      copy != copies_.end() && copy->second.state.version.first > 0 ? &copy->second.state : nullptr;
   // An owner of release 0.2.0 would continue a recovered state.
   if (!request.first_event_index) return state != nullptr ? std::optional(*state) : std::nullopt;
   if (state == nullptr && queue_log_) state = queue_log_->FindRecoveredState(request.call_id);
@@ -143,6 +162,9 @@ Result<std::optional<CallEventState>> WebhookService::FetchCopy(const NodeIdenti
   // Distinguishes a copy from an owner of release 0.2.0 from a response of that release.
   page.is_uncommitted |= !page.log_id;
   if (queue_log_) page.delivered_versions = queue_log_->ListDeliveredVersions(request.call_id);
+  if (const auto backlogs = backlogs_.find(request.call_id); backlogs != backlogs_.end()) {
+    for (const auto& [id, backlog] : backlogs->second) page.held_backlog_ids.insert(id);
+  }
   return std::optional(std::move(page));
 }
 
@@ -157,11 +179,10 @@ Status WebhookService::RemoveRecoveredCopy(const NodeIdentity& sender,
 
 Status WebhookService::StoreCopy(const NodeIdentity& sender, StoreEventsRequest request) {
   if (Status status = CheckOwner(request.call_id, sender); !status) return status;
-  if (request.holder && request.holder != context_.membership.GetSelf().identity)
-    return Error{ErrorCode::kStaleEpoch,
-                 fmt::format("the events of call_id={} are for an earlier incarnation", request.call_id)};
+  if (Status status = CheckHolder(request.call_id, request.holder); !status) return status;
   if (!request.state) {
     copies_.erase(request.call_id);
+    ReleaseBacklogs(request.call_id, request.replayed_backlog_ids);
     if (queue_log_ && request.delivered_version)
       queue_log_->AddDeliveredVersion(request.call_id, *request.delivered_version);
     return kOk;
@@ -171,7 +192,9 @@ Status WebhookService::StoreCopy(const NodeIdentity& sender, StoreEventsRequest 
   if (copy.notice.departures.empty()) copy.notice.time = context_.scheduler.GetNow() + kNoticeInterval;
   Result<std::optional<CallEventState>> state = copy.pages.AddPage(*std::move(request.state));
   if (!state) return state.GetError();
-  if (*state) copy.state = **std::move(state);
+  if (!*state) return kOk;
+  copy.state = **std::move(state);
+  ReleaseBacklogs(request.call_id, copy.state.replayed_backlog_ids);
   return kOk;
 }
 
@@ -191,7 +214,43 @@ Status WebhookService::UpdateCopy(const NodeIdentity& sender, UpdateEventsReques
   std::ranges::move(request.state.pending_events, std::back_inserter(events));
   copy.state = std::move(request.state);
   copy.state.pending_events = std::move(events);
+  ReleaseBacklogs(request.call_id, copy.state.replayed_backlog_ids);
   return kOk;
+}
+
+Result<std::optional<BacklogRecord>> WebhookService::FetchBacklog(const NodeIdentity& sender,
+                                                                  const FetchBacklogRequest& request) const {
+  if (const Status status = CheckOwner(request.call_id, sender); !status) return status.GetError();
+  const auto backlogs = backlogs_.find(request.call_id);
+  if (backlogs == backlogs_.end() || !backlogs->second.contains(request.backlog_id))
+    return std::optional<BacklogRecord>();
+  return std::optional(backlogs->second.at(request.backlog_id).CreatePage(request.first_index));
+}
+
+Result<uint64_t> WebhookService::StoreBacklog(const NodeIdentity& sender, StoreBacklogRequest request) {
+  if (const Status status = CheckOwner(request.call_id, sender); !status) return status.GetError();
+  if (const Status status = CheckHolder(request.call_id, request.holder); !status) return status.GetError();
+  if (!owners_.contains(request.call_id))
+    copies_.try_emplace(request.call_id,
+                        Copy{.notice = {sender, context_.scheduler.GetNow() + kNoticeInterval}});
+  BacklogRecord& backlog = backlogs_[request.call_id][request.page.id];
+  const size_t written_count = backlog.is_committed ? backlog.inputs.size() : 0;
+  if (backlog.AddPage(std::move(request.page)) && backlog.is_committed && queue_log_)
+    queue_log_->WriteBacklog(request.call_id, backlog, written_count);
+  return backlog.inputs.size();
+}
+
+void WebhookService::ReleaseBacklogs(const CallId& call_id, const std::set<WallTime>& replayed_ids) {
+  const auto backlogs = backlogs_.extract(call_id);
+  if (!backlogs || !queue_log_) return;
+  for (const auto& [id, backlog] : backlogs.mapped()) {
+    if (replayed_ids.contains(id)) {
+      queue_log_->RemoveBacklog(call_id, id);
+    } else if (backlog.is_committed) {
+      queue_log_->RecoverBacklog(call_id, backlog);
+      recovery_notices_[call_id] = {SelectController(context_.membership, call_id)};
+    }
+  }
 }
 
 void WebhookService::HandleMembershipChange() {
@@ -203,7 +262,7 @@ void WebhookService::HandleMembershipChange() {
     }
     const CallEventState* state = entry->second.FindState();
     const std::vector<Departure> departures = entry->second.GetUnappliedDepartures();
-    if (state != nullptr || !departures.empty())
+    if (state != nullptr || !departures.empty() || backlogs_.contains(entry->first))
       copies_[entry->first] = {state != nullptr ? *state : CallEventState(), {self, {}, departures}};
     entry = owners_.erase(entry);
   }

@@ -11,6 +11,7 @@ namespace ronde {
 struct WebhookHandoff {
   std::optional<uint32_t> cluster_generation;
   std::map<CallId, CallEventState> states;
+  std::map<CallId, BacklogRecords> backlogs;
 };
 
 // One node's part in webhooks: it owns the events of the calls that it controls, and holds copies for others.
@@ -47,6 +48,7 @@ class WebhookService : public CallObserver {
   };
 
   Status CheckOwner(const CallId& call_id, const NodeIdentity& node) const;
+  Status CheckHolder(const CallId& call_id, const std::optional<NodeIdentity>& holder) const;
   // Returns null if another node owns the call.
   EventOwner* GetOwner(const CallId& call_id);
   Result<std::optional<CallEventState>> FetchCopy(const NodeIdentity& sender,
@@ -54,6 +56,11 @@ class WebhookService : public CallObserver {
   Status RemoveRecoveredCopy(const NodeIdentity& sender, const RemoveRecoveredEventsRequest& request);
   Status StoreCopy(const NodeIdentity& sender, StoreEventsRequest request);
   Status UpdateCopy(const NodeIdentity& sender, UpdateEventsRequest request);
+  Result<std::optional<BacklogRecord>> FetchBacklog(const NodeIdentity& sender,
+                                                    const FetchBacklogRequest& request) const;
+  Result<uint64_t> StoreBacklog(const NodeIdentity& sender, StoreBacklogRequest request);
+  // Call once the owner's log has ended its replay, and this node or the backups have the result.
+  void ReleaseBacklogs(const CallId& call_id, const std::set<WallTime>& replayed_ids);
   void HandleMembershipChange();
   Notice* FindNotice(const CallId& call_id, bool is_recovered);
   void SendDueNotice(const CallId& call_id, Notice& notice, bool is_recovered);
@@ -68,6 +75,8 @@ class WebhookService : public CallObserver {
   WebhookHandoff* const handoff_;  // May be null.
   std::map<CallId, EventOwner> owners_;
   std::map<CallId, Copy> copies_;
+  // Includes those of this node's owners. Each other call has an entry in `copies_`, for its notices.
+  std::map<CallId, BacklogRecords> backlogs_;
   std::map<CallId, Notice> recovery_notices_;  // Of the recovered states in `queue_log_`.
   // Where the last tick ran out of requests, so that every call gets its turn.
   CallId last_served_call_id_;

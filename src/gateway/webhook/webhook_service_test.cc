@@ -47,7 +47,8 @@ class WebhookServiceTest : public testing::Test, public WebhookTransport {
     return {.id = ParticipantId{id},
             .generation = 1,
             .identity = std::string(256, '\1'),
-            .name = std::string(256, '\1')};
+            .name = std::string(256, '\1'),
+            .meeting = Meeting()};
   }
   void Report(size_t rank, const EdgeReport& report) {
     services_[ToInteger(ranked_ids_[rank])].HandleReport(report, {});
@@ -107,6 +108,39 @@ TEST_F(WebhookServiceTest, ReplacementIsDeliveredIfItsEdgeNeverReports) {
   Report(0, {.call_id = "call", .participants = {CreateParticipant(2)}});
   world_.RunFor(1200ms);
   EXPECT_THAT(leave_reasons_, testing::ElementsAre("replaced"));
+}
+
+TEST_F(WebhookServiceTest, WaitingReportsLargerThanOneMessageSurviveTwoTakeovers) {
+  // The last node answers no fetch until the fourth one is the owner.
+  for (size_t rank = 0; rank < 3; ++rank)
+    cluster_.GetNode(ranked_ids_[4]).membership->SetDrainState(ranked_ids_[rank], DrainState::kDraining);
+  for (uint64_t id = 1; id <= 100; ++id) {
+    Participant participant = CreateParticipant(id);
+    participant.name.resize(100'000, 'a');
+    Report(id <= 90 ? 0 : 1, {.call_id = "call", .departures = {{participant, DepartureReason::kLeft}}});
+    world_.RunFor(100ms);
+    if (id == 90) DrainNode(0);
+  }
+  DrainNode(1);
+  DrainNode(2);
+  world_.RunFor(30s);
+  EXPECT_EQ(event_ids_by_type_["participant.joined"].size(), 100);
+  EXPECT_EQ(leave_reasons_, std::vector<std::string>(100, "left"));
+}
+
+TEST_F(WebhookServiceTest, LostStayThatIsReportedLongAfterItsSuccessorIsReplaced) {
+  const auto create_join = [this](uint64_t id) {
+    return Participant{
+        .id = ParticipantId{id}, .generation = 1, .join_time = cluster_.GetNode(0).host.GetWallTime()};
+  };
+  const Participant lost = create_join(1);
+  world_.RunFor(1s);
+  Report(0, {.call_id = "call", .departures = {{create_join(2), DepartureReason::kLeft}}});
+  world_.RunFor(4s);
+  Report(0, {.call_id = "call", .unreported_losses = {{lost, DepartureReason::kTimeout}}});
+  world_.RunFor(3s);
+  ASSERT_THAT(leave_reasons_, testing::UnorderedElementsAre("replaced", "left"));
+  ExpectKnownIssue("FIX-96", leave_reasons_.front() == "replaced");
 }
 
 // The owner has a disk, and its peers are mocks without a copy.
