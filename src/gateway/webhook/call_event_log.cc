@@ -236,8 +236,8 @@ std::vector<WebhookEvent> CallEventLog::ListEvents(uint64_t end_sequence) const 
   return events;
 }
 
-void CallEventLog::MarkCommitted() {
-  if (std::exchange(state_.is_uncommitted, false)) ++state_.version.second;
+void CallEventLog::SetCommitted(bool is_committed) {
+  if (std::exchange(state_.is_uncommitted, !is_committed) == is_committed) ++state_.version.second;
 }
 
 void CallEventLog::AppendRecoveredState(CallEventState recovered) {

@@ -155,8 +155,8 @@ class CallEventLog {
   void AcknowledgeEvents(uint64_t end_sequence);
   // Counts every pending event as lost. Unless `must_announce`, a finished call gets no `events.lost`.
   void DiscardEvents(bool must_announce);
-  // Call once the backups have an event of this log.
-  void MarkCommitted();
+  // A log is committed once the backups have one of its events, and while each successor keeps `log_id`.
+  void SetCommitted(bool is_committed);
   // Appends the events of another log that all its holders have lost, and the end of its stays and session.
   // There must be no session, which those would seem to end.
   void AppendRecoveredState(CallEventState recovered);

@@ -36,6 +36,10 @@ constexpr size_t kMaxRetainedCallCount = 10'000;
 constexpr TimeDelta kMinRetryDelay = 1s;
 constexpr TimeDelta kMaxRetryDelay = 1min;
 
+bool IsFromPreviousRelease(const FetchEventsRequest::Response& response) {
+  return !response || (!response->log_id && !response->is_uncommitted);
+}
+
 }  // namespace
 
 EventOwner::EventOwner(WebhookContext& context, CallId call_id, std::optional<CallEventState> local_copy)
@@ -200,7 +204,8 @@ bool EventOwner::Advance() {
   }
   log_->ExpireReplacements();
   // A successor that drops `log_id` cannot note the log's delivery, so no disk may keep the log.
-  if (GetCommittedSequence() > 0 && !HasPreviousReleasePeer()) log_->MarkCommitted();
+  if (HasPreviousReleasePeer() || GetCommittedSequence() > 0) log_->SetCommitted(!HasPreviousReleasePeer());
+  ProbeNewPeers();
   AdvanceRecovery();
   ReadRecordings();
   AnnounceUploads();
@@ -239,7 +244,7 @@ void EventOwner::FetchPage(NodeId node_id, bool is_recovered) {
       state = *std::move(whole_state);
     }
     source.is_fetched = true;
-    source.drops_log_id = !state || (!state->log_id && !state->is_uncommitted);
+    source.drops_log_id = IsFromPreviousRelease(state);
     if (!state) return;
     std::ranges::move(std::exchange(state->delivered_versions, {}), std::back_inserter(delivered_versions_));
     source.unfetched_backlog_ids = std::exchange(state->held_backlog_ids, {});
@@ -276,6 +281,17 @@ bool EventOwner::FetchCopies() {
                     : FetchPage(node_id, /*is_recovered=*/false);
   }
   return is_complete;
+}
+
+void EventOwner::ProbeNewPeers() {
+  for (const auto& [node_id, peer] : peers_) {
+    if (peer.is_fetched || !IsDue(peer)) continue;
+    CallPeer(node_id, FetchEventsRequest{call_id_, std::numeric_limits<uint64_t>::max()},
+             [](Peer& source, const std::optional<CallEventState>& response) {
+               source.is_fetched = true;
+               source.drops_log_id = IsFromPreviousRelease(response);
+             });
+  }
 }
 
 void EventOwner::AdvanceBacklog() {

@@ -98,6 +98,8 @@ class EventOwner {
   // Returns true once all peers have answered.
   bool FetchCopies();
   void FetchBacklogPage(NodeId node_id, WallTime backlog_id);
+  // Learns the release of the nodes that became peers after the fetch.
+  void ProbeNewPeers();
   bool HasPreviousReleasePeer() const;
   // True if `report` has a stay that began well before any controller learned of it.
   bool HasOverdueStay(const BacklogRecord::Report& report) const;

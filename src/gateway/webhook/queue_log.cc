@@ -130,6 +130,11 @@ void QueueLog::AddDeliveredVersion(const CallId& call_id, const EventLogVersion&
     AppendChange({.call_id = call_id, .delivered_version = log_version});
 }
 
+void QueueLog::InvalidateTerm(const CallId& call_id, EventLogVersion log_version) {
+  log_version.version.second = std::numeric_limits<uint64_t>::max();
+  AddDeliveredVersion(call_id, log_version);
+}
+
 std::vector<EventLogVersion> QueueLog::ListDeliveredVersions(const CallId& call_id) const {
   std::vector<EventLogVersion> versions;
   auto [first, end] = delivered_versions_.equal_range(call_id);
@@ -141,7 +146,11 @@ void QueueLog::WriteStates(const std::map<CallId, const CallEventState*>& states
   if (!is_loaded_) return;
   std::erase_if(written_states_, [&](const auto& entry) {
     const auto state = states.find(entry.first);
-    if (state != states.end() && state->second->log_id == entry.second.log_version.log_id) return false;
+    if (state != states.end() && state->second->log_id == entry.second.log_version.log_id) {
+      if (!state->second->is_uncommitted) return false;
+      // A node of release 0.2.0 may end the log, which a holder that is down must not take for its loss.
+      AddDeliveredVersion(entry.first, state->second->GetLogVersion());
+    }
     AppendChange({.call_id = entry.first, .incarnation = incarnation_, .is_removed = true});
     return true;
   });

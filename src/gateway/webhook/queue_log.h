@@ -22,6 +22,8 @@ class QueueLog {
 
   // Notes that everything up to `log_version` was delivered, including the end of each stay.
   void AddDeliveredVersion(const CallId& call_id, const EventLogVersion& log_version);
+  // Makes each state up to the end of the term of `log_version` obsolete, since a successor continues it.
+  void InvalidateTerm(const CallId& call_id, EventLogVersion log_version);
   std::vector<EventLogVersion> ListDeliveredVersions(const CallId& call_id) const;
 
   // Appends the changes since the last call. `states` has every call that this incarnation holds.

@@ -148,14 +148,18 @@ EventOwner* WebhookService::GetOwner(const CallId& call_id) {
 }
 
 Result<std::optional<CallEventState>> WebhookService::FetchCopy(const NodeIdentity& sender,
-                                                                const FetchEventsRequest& request) const {
+                                                                const FetchEventsRequest& request) {
   if (const Status status = CheckOwner(request.call_id, sender); !status) return status.GetError();
   if (IsLoading()) return Error{ErrorCode::kUnavailable, "the node is reading its webhook queues"};
   const auto copy = request.is_recovered ? copies_.end() : copies_.find(request.call_id);
   const CallEventState* state =
       copy != copies_.end() && copy->second.state.version.first > 0 ? &copy->second.state : nullptr;
-  // An owner of release 0.2.0 would continue a recovered state.
-  if (!request.first_event_index) return state != nullptr ? std::optional(*state) : std::nullopt;
+  // An owner of release 0.2.0 would continue a recovered state, and notes no delivery.
+  if (!request.first_event_index) {
+    if (state != nullptr && state->log_id && queue_log_)
+      queue_log_->InvalidateTerm(request.call_id, state->GetLogVersion());
+    return state != nullptr ? std::optional(*state) : std::nullopt;
+  }
   if (state == nullptr && queue_log_) state = queue_log_->FindRecoveredState(request.call_id);
   CallEventState page = state != nullptr ? CreateEventPage(*state, *request.first_event_index)
                                          : CallEventState{.is_recovered = true};

@@ -52,7 +52,7 @@ class WebhookService : public CallObserver {
   // Returns null if another node owns the call.
   EventOwner* GetOwner(const CallId& call_id);
   Result<std::optional<CallEventState>> FetchCopy(const NodeIdentity& sender,
-                                                  const FetchEventsRequest& request) const;
+                                                  const FetchEventsRequest& request);
   Status RemoveRecoveredCopy(const NodeIdentity& sender, const RemoveRecoveredEventsRequest& request);
   Status StoreCopy(const NodeIdentity& sender, StoreEventsRequest request);
   Status UpdateCopy(const NodeIdentity& sender, UpdateEventsRequest request);

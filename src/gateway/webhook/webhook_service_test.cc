@@ -184,6 +184,32 @@ TEST_F(WebhookUpgradeTest, RestartedNodeEndsNoStayThatThePreviousReleaseMayHaveC
   EXPECT_THAT(leave_reasons_, testing::IsEmpty());
 }
 
+TEST_F(WebhookUpgradeTest, NewPeerOfThePreviousReleaseMakesTheStoredLogObsolete) {
+  are_peers_upgraded_ = true;
+  DrainNode(4);
+  StartStay();
+  are_peers_upgraded_ = false;
+  cluster_.GetNode(ranked_ids_[0]).membership->SetDrainState(ranked_ids_[4], DrainState{});
+  world_.RunFor(2s);
+  are_peers_upgraded_ = true;
+  RestartOwner();
+  EXPECT_THAT(leave_reasons_, testing::IsEmpty());
+}
+
+TEST_F(WebhookUpgradeTest, SuccessorOfThePreviousReleaseMakesTheStoredLogObsolete) {
+  are_peers_upgraded_ = true;
+  StartStay();
+  DrainNode(0);
+  cluster_.GetNode(ranked_ids_[1])
+      .messenger->Call(
+          ranked_ids_[0], FetchEventsRequest{"call"}, 1s,
+          [](const Result<std::optional<CallEventState>>& state) { EXPECT_TRUE(state && *state); });
+  world_.RunFor(2s);
+  cluster_.GetNode(ranked_ids_[0]).membership->SetDrainState(ranked_ids_[0], DrainState{});
+  RestartOwner();
+  EXPECT_THAT(leave_reasons_, testing::IsEmpty());
+}
+
 TEST_F(WebhookUpgradeTest, RestartedNodeEndsNoStayThatALaterPeerOfThePreviousReleaseMayHaveContinued) {
   are_peers_upgraded_ = true;
   StartStay();
