@@ -10,6 +10,11 @@ Found by a model tester; a regression of [1.6](known_1_6_lost_webhook_events.md)
 
 **Cost.** Until those nodes restart, such a call's events are only in memory, as in 0.2.0.
 
-**Open.** A node of 0.2.0 that joins the call's first seven nodes after the log was committed, and then ends the call while a holder is down. The second `WebhookUpgradeTest` is expected to fail; no fix was tried.
+**A node of 0.2.0 that starts after the commit.** The owner also asks each new peer for its release, and withdraws the commit. The holders then note the log as delivered, which makes it obsolete on a disk that is down.
+So does a holder that answers the fetch of an owner of 0.2.0. On real processes, two such nodes started while a holder was down: one call had a second `left` before this change, and none after it.
+It costs one request per call and new peer. `NewPeerOfThePreviousReleaseMakesTheStoredLogObsolete` and `SuccessorOfThePreviousReleaseMakesTheStoredLogObsolete` test it.
+
+**Open.** If every node with that note is down or runs 0.2.0 again when the holder returns, the responses equal those after a crash of all holders, where the stays must end.
+`RestartedNodeEndsNoStayThatALaterPeerOfThePreviousReleaseMayHaveContinued` is expected to fail.
 
 **Test.** `WebhookUpgradeTest.RestartedNodeEndsNoStayThatThePreviousReleaseMayHaveContinued` fails without the fix. The tester's case holds.

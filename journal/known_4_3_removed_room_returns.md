@@ -17,6 +17,9 @@ Calls that were in progress stay.
 |---|---|
 | Keep the removal, or revoke the token, until the token expires | The API promises that a removal expires after `ttl_s`. The cluster also knows only the token of a connected participant, not the others that the application has signed. |
 | Refuse tokens that are older than the shortest `ttl_s` | Tokens need no `iat`, and every long-lived token would stop working. |
+| After `ttl_s`, refuse the tokens that were issued before the removal | Only for tokens with `iat`, which is optional. `exp` can be any number of years ahead, so no removal could ever be deleted from etcd. |
+
+No complete fix exists for the documented claims. HS256 is deterministic, so a token without `iat` has the same bytes whether it was signed before the removal or after its expiry. The API promises that the second admits.
 
 **Test.** `SipIsolationTest.RemovedRoomCannotDialAgainWithItsPin`, which failed without the fix.
 

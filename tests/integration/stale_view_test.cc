@@ -53,7 +53,20 @@ class StaleViewTest : public ApiTest {
 
 TEST_F(StaleViewTest, CallFailsOverWhileItsControllerIsCutFromStore) {
   const int controller_index = PrepareController();
-  DialRoom(SelectOtherNode({controller_index, api_node_index_}));
+  const int edge_index = SelectOtherNode({controller_index, api_node_index_});
+  // Without the earliest participant's hint, the encoder is on a random node.
+  ScriptedParticipant& viewer =
+      participants_.emplace_back(client_host_, cluster_.GetEndpoints(), "call", "viewer");
+  viewer.has_sources = false;
+  viewer.join_token = CreateJoinToken(
+      {.call_id = "call",
+       .identity = "viewer",
+       .encoder_node = NodeId(SelectOtherNode({controller_index, api_node_index_, edge_index})),
+       .expiry_time = client_host_.GetWallTime() + 1h},
+      cluster_.GetEndpoints().keys.token_key);
+  viewer.Connect(edge_index);
+  world_.RunFor(100ms);
+  DialRoom(edge_index);
   const int encoder_index = FindEncoder();
   ASSERT_NE(encoder_index, controller_index);
   SetCutFromStore(controller_index, true);

@@ -218,6 +218,19 @@ TEST_F(WebhookUpgradeTest, RestartedNodeEndsNoStayThatALaterPeerOfThePreviousRel
   ExpectKnownIssue("FIX-45", leave_reasons_.empty());
 }
 
+TEST_F(WebhookUpgradeTest, WaitingStayOutlastsRestartBesideThePreviousRelease) {
+  // The last peer answers no request.
+  registrations_.resize(registrations_.size() - 2);
+  services_.front().HandleReport(
+      {.call_id = "call", .departures = {{CreateParticipant(1), DepartureReason::kLeft}}}, {});
+  world_.RunFor(5s);
+  ASSERT_THAT(leave_reasons_, testing::IsEmpty());
+  RestartOwner();
+  DrainNode(kNodeCount - 1);
+  world_.RunFor(5s);
+  ExpectKnownIssue("FIX-94", !leave_reasons_.empty());
+}
+
 TEST_F(WebhookServiceTest, NodeRefusesACopyForItsEarlierIncarnation) {
   std::optional<Status> status;
   cluster_.GetNode(ranked_ids_[0])
