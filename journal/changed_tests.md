@@ -60,6 +60,8 @@ the monitors' old votes ([3.3](known_3_3_node_without_lease_or_revocation.md)). 
 | The load generator's `VideoSender` | Pauses for 500 ms after a keyframe fills its pacer | Less load in that state. The ten regressions also pass without the pause. No checker rule changed. |
 | `UploadTest`, `ObjectDeletionTest`, `UploadRestoreTest`, `RandomOperationTest`, `object_store.js` | A drop delay of 0 or 1 s | As strict: they keep the early drop, and `DelayedDropTest` has the default. `RandomOperationTest` also passed its 40 seeds with 60 s. |
 | The tester's script for LEAK-17 | Waits 90 s instead of 30 s for the drop | As strict: that wait is setup, and keeps 30 s beyond the new delay. The copy passes, and reports three faults on 0.2.0. |
+| `WebhookServiceTest` | Its participants name a meeting | As strict. Without one, their join time of 1970 would mean an overdue join, which defers events by 2 s. |
+| `StaleViewTest.CallFailsOverWhileItsControllerIsCutFromStore` | A viewer's token selects the encoder's node | The same assertions and limits. Its setup relied on a random placement missing the controller's node. |
 | `BacklogHolderTest` | Frame counts instead of durations | Stricter by one frame |
 | `FrameAssemblerTest.StartsAtH264IntraPictureOnlyIfIdrPicturesAreOverdue` | Starts at the 600th picture after an IDR picture instead of the first | As exact. The later start is a cost of FIX-91 and FIX-92. |
 | Expected failures CORE-36, CORE-41, FIX-35, FIX-46, FIX-62, FIX-64, LEAK-15, AUDIO-4, 1.4, 2.3 | Assert the promise | Stricter. CORE-36 and the last four keep an expected failure for a narrower case. |

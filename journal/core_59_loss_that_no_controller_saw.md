@@ -10,7 +10,8 @@ grace period, not at the takeover. So a later start or newcomer belongs to the n
 
 **Rejected.** As a `Departure`, a loss would end the stay at once under a controller of 0.2.0. A note from every edge without a controller would let a node that was paused use up a waiting recording.
 
-**Limits.** The losses are only in the edge's memory, at most 1,000 per call, and a successor of 0.2.0 ignores them.
+**Limits.** The losses are only in the edge's memory, at most 1,000 per call, and a successor of 0.2.0 ignores them. A crash of that edge in the same outage loses them, and its leaves too.
+No fix was built: each edge would have to copy its unanswered reports to other nodes. `UnreportedStayTest.StayOutlastsCrashOfItsEdge` is expected to fail.
 
 **Open.** The `health` of a recording that starts in this outage stays `ok` until a controller runs. It has no writer whose failure would show, and `HealthProbe` ignores a failed query of the controller.
 No fix was attempted. Only the edges know whether the call has participants, so `not_saving` for each failed query would also flag the waiting recordings of empty calls.
