@@ -33,7 +33,8 @@ constexpr size_t kReadSize = 4096;
 
 class Connection;
 
-// Used on the network thread only, except for `loop` and `receiver`, which belong to the loop's thread.
+// Used on the network thread only, except for `loop` and the two callbacks, which belong to the loop's
+// thread.
 struct SharedState {
   EventLoop& loop;
   const MessageStreamOptions options;
@@ -44,6 +45,8 @@ struct SharedState {
   std::map<SocketAddress, std::weak_ptr<Connection>> connections;
   ConnectionCounter connection_counter{options.max_connections_per_client};
   std::shared_ptr<MessageStreams::Receiver> receiver = std::make_shared<MessageStreams::Receiver>();
+  std::shared_ptr<MessageStreams::CloseHandler> close_handler =
+      std::make_shared<MessageStreams::CloseHandler>();
 };
 
 // Its pending operations own it. Each completion handler starts the next operation, which is no recursion.
@@ -83,6 +86,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
     state_->connections.erase(peer_);
     timer_.cancel();
     stream_.next_layer().close();
+    state_->loop.PostTask([handler = state_->close_handler, peer = peer_] {
+      if (*handler) (*handler)(peer);
+    });
   }
 
  private:
@@ -200,6 +206,7 @@ class MessageStreamServer final : public MessageStreams {
   // Waits, so that the port is free afterwards.
   ~MessageStreamServer() override {
     *state_->receiver = nullptr;
+    *state_->close_handler = nullptr;
     asio::post(state_->acceptor.get_executor(), asio::use_future([state = state_] {
                  state->acceptor.close();
                  for (const auto& [peer, entry] : std::exchange(state->connections, {})) {
@@ -210,6 +217,7 @@ class MessageStreamServer final : public MessageStreams {
   }
 
   void SetReceiver(Receiver receiver) override { *state_->receiver = std::move(receiver); }
+  void SetCloseHandler(CloseHandler handler) override { *state_->close_handler = std::move(handler); }
 
   void SendMessage(const SocketAddress& destination, uint16_t fallback_port, std::string message) override {
     asio::post(state_->acceptor.get_executor(),

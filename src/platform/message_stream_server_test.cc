@@ -101,5 +101,20 @@ TEST_F(MessageStreamServerTest, SendsOverTlsOnlyToATrustedCertificateForTheAddre
   EXPECT_FALSE(is_delivered(misnamed, misnamed, 300ms));
 }
 
+TEST_F(MessageStreamServerTest, ReportsAClosedAndARefusedConnection) {
+  Server& caller = StartServer();
+  Server& callee = StartServer();
+  std::vector<SocketAddress> closed_addresses;
+  caller.streams->SetCloseHandler([&](const SocketAddress& address) { closed_addresses.push_back(address); });
+  SendText(caller, callee, "first\n");
+  ASSERT_TRUE(WaitForMessages(callee, 1));
+  EXPECT_TRUE(closed_addresses.empty());
+  callee.streams.reset();
+  ASSERT_TRUE(loop_.RunUntil([&] { return closed_addresses.size() == 1; }, 30s));
+  SendText(caller, callee, "second\n");
+  ASSERT_TRUE(loop_.RunUntil([&] { return closed_addresses.size() == 2; }, 30s));
+  EXPECT_EQ(closed_addresses, std::vector(2, callee.address));
+}
+
 }  // namespace
 }  // namespace ronde

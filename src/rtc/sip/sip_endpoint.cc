@@ -12,9 +12,12 @@ SipEndpoint::SipEndpoint(Scheduler& scheduler, const SipTransport::Listeners& li
                          SipTransport::Receiver on_request)
     : scheduler_(scheduler),
       on_request_(std::move(on_request)),
-      transport_(listeners, counters, [this](const SipMessage& message, const SipPeer& peer) {
-        message.IsRequest() ? HandleRequest(message, peer) : HandleResponse(message);
-      }) {}
+      transport_(
+          listeners, counters,
+          [this](const SipMessage& message, const SipPeer& peer) {
+            message.IsRequest() ? HandleRequest(message, peer) : HandleResponse(message);
+          },
+          std::bind_front(&SipEndpoint::HandleClosedConnection, this)) {}
 
 void SipEndpoint::SendResponse(const SipMessage& response, const SipPeer& peer) {
   const ServerKey key(response.call_id, response.from.tag, response.sequence_number, response.method);
@@ -94,6 +97,17 @@ void SipEndpoint::HandleResponse(const SipMessage& response) {
   if (on_response) on_response(response);
 }
 
+// The peer may have lost the connection before the request was written. If not, it absorbs the repetition.
+void SipEndpoint::HandleClosedConnection(const SipPeer& connection) {
+  for (auto& [branch, transaction] : client_transactions_) {
+    if (!transaction.on_response || !transaction.peer.MayUseConnection(connection) ||
+        std::exchange(transaction.needs_connection, true))
+      continue;
+    transaction.timer->StartNoLaterThan(scheduler_.GetNow() +
+                                        transaction.connection_backoff.TakeDelay(scheduler_));
+  }
+}
+
 void SipEndpoint::SendText(const Transaction& transaction) const {
   transport_.SendResponseText(transaction.peer, transaction.response_port, transaction.text);
 }
@@ -110,6 +124,7 @@ void SipEndpoint::StartTransmission(Transaction& transaction, std::string text, 
 bool SipEndpoint::RetransmitMessage(Transaction& transaction) {
   if (scheduler_.GetNow() >= transaction.expiry_time) return false;
   transaction.timer->StartAt(transaction.expiry_time);
+  if (std::exchange(transaction.needs_connection, false)) SendText(transaction);
   if (std::optional<TimeDelta>& interval = transaction.retransmission_interval) {
     SendText(transaction);
     interval = std::min(2 * *interval, kSipMaxRetransmissionInterval);

@@ -4,6 +4,7 @@
 #include <optional>
 #include <tuple>
 
+#include "base/io/backoff.h"
 #include "base/io/timer.h"
 #include "rtc/sip/sip_transport.h"
 
@@ -57,10 +58,14 @@ class SipEndpoint {
     // Of a client transaction. The callback is null after the final response.
     std::optional<SipMessage> request;
     std::function<void(const SipMessage&)> on_response;
+    // Its connection has closed since the request was last sent.
+    bool needs_connection = false;
+    Backoff connection_backoff{{.initial_delay = 50ms, .max_delay = kSipMaxRetransmissionInterval}};
   };
 
   void HandleRequest(const SipMessage& request, const SipPeer& peer);
   void HandleResponse(const SipMessage& response);
+  void HandleClosedConnection(const SipPeer& connection);
   void SendText(const Transaction& transaction) const;
   // Sends `text` and restarts the timer.
   void StartTransmission(Transaction& transaction, std::string text, bool is_repeated);

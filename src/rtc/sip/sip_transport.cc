@@ -12,7 +12,8 @@ constexpr std::array<std::string_view, 3> kUriParameters = {"", ";transport=tcp"
 
 }  // namespace
 
-SipTransport::SipTransport(const Listeners& listeners, Counters& counters, Receiver receiver)
+SipTransport::SipTransport(const Listeners& listeners, Counters& counters, Receiver receiver,
+                           const std::function<void(const SipPeer&)>& on_closed)
     : listeners_(listeners), counters_(counters), receiver_(std::move(receiver)) {
   if (listeners.udp != nullptr) {
     listeners.udp->SetReceiver([this](const SocketAddress& source, MutableByteView datagram, Timestamp) {
@@ -24,6 +25,8 @@ SipTransport::SipTransport(const Listeners& listeners, Counters& counters, Recei
       streams->SetReceiver([this, protocol](const SocketAddress& source, std::string_view text) {
         ReceiveText(text, {protocol, source});
       });
+      streams->SetCloseHandler(
+          [on_closed, protocol](const SocketAddress& address) { on_closed({protocol, address}); });
     }
   }
 }
@@ -31,7 +34,9 @@ SipTransport::SipTransport(const Listeners& listeners, Counters& counters, Recei
 SipTransport::~SipTransport() {
   if (listeners_.udp != nullptr) listeners_.udp->SetReceiver(nullptr);
   for (MessageStreams* streams : {listeners_.tcp, listeners_.tls}) {
-    if (streams != nullptr) streams->SetReceiver(nullptr);
+    if (streams == nullptr) continue;
+    streams->SetReceiver(nullptr);
+    streams->SetCloseHandler(nullptr);
   }
 }
 

@@ -19,6 +19,11 @@ struct SipPeer {
   // Where the peer accepts a new TCP or TLS connection, or zero.
   uint16_t listening_port = 0;
 
+  bool MayUseConnection(const SipPeer& connection) const {
+    return connection.protocol == protocol &&
+           (connection.address == address || connection.address == SocketAddress{address.ip, listening_port});
+  }
+
   RONDE_SERIALIZE(protocol, address, listening_port)
 };
 
@@ -36,7 +41,8 @@ class SipTransport {
   };
   using Receiver = std::function<void(const SipMessage& message, const SipPeer& peer)>;
 
-  SipTransport(const Listeners& listeners, Counters& counters, Receiver receiver);
+  SipTransport(const Listeners& listeners, Counters& counters, Receiver receiver,
+               const std::function<void(const SipPeer& connection)>& on_closed);
   SipTransport(const SipTransport&) = delete;
   SipTransport& operator=(const SipTransport&) = delete;
   ~SipTransport();
