@@ -8,9 +8,17 @@ Found by a model tester. etcd and the controller's node were paused for 30 s. Th
 
 **Rejected.** A wall time in each report would let an edge with a slow clock end a running meeting.
 
-**Open.** A `leave` that was sent to the paused node itself has no time, and still counts from the end of the pause. Dating it at the start was not tried: it would stop the recording of a participant who reloads
-near the end. Input that takes over 250 ms to read is also dated too late.
+**A leave that reaches the paused node.** A WebSocket `leave` is dated by the kernel's arrival time of the connection's last data, from `TCP_INFO`. A BYE or a DELETE has no such time, and is dated at
+the pause's start. The edge of a recorded call sends no report in those 250 ms, because it would list participants who have left.
 
-**Cost.** Joins wait at least 250 ms longer after such a pause. In some runs the old recording ends as `participants_lost` after the resume timeout, and reports `not_saving` until then. Probably the newcomer's report precedes the departure there.
+**A clean leave counted as a loss.** If the newcomer's report preceded the departure, the old meeting had ended as `participants_lost`, and was `not_saving` for 125 s. A late leave now corrects
+the end of a past meeting. Of six runs on real nodes, three had that report and one recorded the newcomer; none of six has either now.
 
-**Tests.** `PausedControllerTest`. `BufferedLeaveDoesNotExtendMeeting` is expected to fail.
+**A silent edge.** The delayed report made `BufferedConnectionLossDoesNotExtendMeeting` fail: the controller expired the edge first, and ended the meeting at the pause's end. A join now continues a lost
+meeting only within 10 s of its last report.
+
+**Open.** See [the short pause](fix_74_short_pause.md). A loss, BYE or DELETE that takes over 250 ms to read is also dated too late.
+
+**Cost.** Joins wait at least 250 ms longer after such a pause. A room or WHIP sender that leaves and returns late in the pause begins a new meeting. One `getsockopt` per signalling message, which was not measured.
+
+**Tests.** `PausedControllerTest` and `PausedEdgeTest`.

@@ -8,9 +8,11 @@ node. A newcomer who joined 12 s after the leave was recorded.
 **Fix.** A departure that precedes the participant's last report recomputes the last presence from the other participants and the leaves. The correction is at most 5 s, because the tracker can lack
 participants until their edge's next report.
 
-**Open.** If the participant's own node is paused, its `leave` waits in the TCP socket, and is dated when it is read. No fix was attempted. Dating it at the pause's start would exclude a valid reload
-instead, so a fix needs the arrival time from the kernel.
+If the participant's own node is paused, its `leave` waits in the TCP socket, and is dated by [its arrival there](fix_74_input_buffered_during_pause.md). On real nodes, 205 frames of the next meeting were
+recorded before, and none now.
+
+**Open.** A room's BYE and a WHIP or WHEP DELETE are dated when they are read, up to 5 s late. The SIP and HTTP transports pass no arrival time, and adding it was not attempted.
 
 **Cost.** One pass over the call's participants for such a departure, which was not measured. No format changes.
 
-**Tests.** `DelayedReportTest`, and the expected failure `KnownIssueTest.LeaveDuringAShortPauseOfItsNodeDoesNotExtendTheMeeting`.
+**Tests.** `DelayedReportTest`, `PausedEdgeTest.LeaveDuringShortPauseDoesNotExtendMeeting`, and the expected failure `ByeDuringShortPauseDoesNotExtendMeeting`.

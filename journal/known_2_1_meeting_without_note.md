@@ -14,3 +14,6 @@ Random schedules now include back-to-back meetings of one call ID, and `CheckRec
 
 **Open.** The loss of every node with the note (expected failure: `MeetingCountsAfterLossOfAllItsNotes`). What survives is then the same as if nobody had joined, so a fix must refuse joins without etcd, or stop waiting recordings that had no meeting.
 The first was tried: no call started during an outage, which is promised, and eight tests and one of 200 random schedules failed. The second would lose scheduled recordings after any three failures, and was not built.
+
+**No fix keeps both promises.** Take two runs in which etcd is down, and the same nodes then lose their disks. In the first, somebody joined and never returns; in the second, nobody joined. A join needs no etcd, so it
+changed only those nodes, and all surviving state is equal. At the next join, the first run must not record and the second must. Any rule decides both alike. More holders only raise the number of disks that must fail.

@@ -1,5 +1,7 @@
 #include "platform/web_socket_connection.h"
 
+#include <netinet/tcp.h>
+
 #include <atomic>
 #include <boost/asio/post.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
@@ -68,6 +70,15 @@ class Connection : public std::enable_shared_from_this<Connection> {
   beast::tcp_stream& GetTcpStream() { return beast::get_lowest_layer(stream_); }
   void FinishHandshake(beast::error_code error);
 
+  // The kernel also receives while the process is paused.
+  std::chrono::steady_clock::time_point GetLastArrivalTime() {
+    tcp_info info{};
+    socklen_t size = sizeof info;
+    // After a failure, `info` has an age of zero.
+    getsockopt(GetTcpStream().socket().native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size);
+    return std::chrono::steady_clock::now() - std::chrono::milliseconds(info.tcpi_last_data_recv);
+  }
+
   void ReadNextMessage() {
     stream_.async_read(buffer_, [self = shared_from_this()](beast::error_code error, size_t size) {
       self->incoming_size_ += size + kMessageOverhead;
@@ -75,8 +86,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
         return self->EndConnection();
       }
       self->loop_.PostBackgroundTask(
-          [self, message = std::string(static_cast<char*>(self->buffer_.data().data()), size)] {
+          [self, arrival_time = self->GetLastArrivalTime(),
+           message = std::string(static_cast<char*>(self->buffer_.data().data()), size)] {
             self->incoming_size_ -= message.size() + kMessageOverhead;
+            self->message_arrival_time_ = arrival_time;
             const std::shared_ptr<WebSocket::Callbacks> callbacks = self->callbacks_;
             if (callbacks && callbacks->on_message) callbacks->on_message(message);
           });
@@ -124,7 +137,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool has_ended_ = false;
 
   std::atomic<size_t> incoming_size_ = 0;
-  std::shared_ptr<WebSocket::Callbacks> callbacks_;  // Used on the loop's thread only.
+  // Used on the loop's thread only.
+  std::shared_ptr<WebSocket::Callbacks> callbacks_;
+  std::chrono::steady_clock::time_point message_arrival_time_;
 };
 
 // The loop thread's half of a WebSocket.
@@ -145,6 +160,11 @@ class Connection::Handle final : public WebSocket {
     boost::asio::post(GetContext(), [connection = connection_, message = std::move(message)]() mutable {
       connection->QueueMessage(std::move(message));
     });
+  }
+
+  TimeDelta GetMessageAge() const override {
+    return std::chrono::floor<TimeDelta>(std::chrono::steady_clock::now() -
+                                         connection_->message_arrival_time_);
   }
 
  private:

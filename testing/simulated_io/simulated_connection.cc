@@ -74,6 +74,8 @@ class SimulatedConnection::Channel : public std::enable_shared_from_this<Channel
     // The kernel handles it, even while the process is paused or after its crash.
     bool is_handshake = false;
     size_t size = 0;
+    // Set before `task` runs, unless it is null.
+    std::shared_ptr<Timestamp> arrival_time;
   };
 
   void Send(Segment segment) {
@@ -109,6 +111,7 @@ class SimulatedConnection::Channel : public std::enable_shared_from_this<Channel
   }
 
   void DeliverSegment(Segment segment) {
+    if (segment.arrival_time) *segment.arrival_time = last_arrival_time_;
     if (destination_queue_) {
       auto on_passed = [&host = destination_, segment]() mutable {
         if (segment.is_handshake) return segment.task();
@@ -169,16 +172,20 @@ void SimulatedConnection::Send(size_t size, std::function<void(SimulatedConnecti
   const std::shared_ptr<Channel> channel = channel_;
   if (channel == nullptr) return;
   if (HostResources* resources = channel->GetSource().GetResources()) resources->SendStreamMessage(size);
-  auto deliver = [weak_peer = peer_, on_arrival = std::move(on_arrival)] {
+  const auto time = std::make_shared<Timestamp>();
+  auto deliver = [weak_peer = peer_, &host = channel->GetDestination(), time,
+                  on_arrival = std::move(on_arrival)] {
     const Pointer peer = weak_peer.lock();
-    if (peer != nullptr && peer->channel_ != nullptr) on_arrival(*peer);
+    if (peer == nullptr || peer->channel_ == nullptr) return;
+    peer->message_age = host.GetNow() - *time;
+    on_arrival(*peer);
   };
   channel->Send({[&host = channel->GetDestination(), size, deliver = std::move(deliver)]() mutable {
                    HostResources* resources = host.GetResources();
                    resources != nullptr ? resources->ReceiveStreamMessage(size, std::move(deliver))
                                         : deliver();
                  },
-                 false, size});
+                 false, size, time});
 }
 
 void SimulatedConnection::Close() {

@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "base/lifetime.h"
+#include "base/units.h"
 
 namespace ronde::simulation {
 
@@ -30,6 +31,8 @@ class SimulatedConnection {
   std::function<void(std::string_view message)> on_message;
   // Called when the peer has closed its end.
   std::function<void()> on_close;
+  // How long ago the running `on_arrival` reached this end's host, which may have been paused.
+  TimeDelta message_age{};
 
  private:
   class Channel;

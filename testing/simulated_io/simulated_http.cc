@@ -25,6 +25,7 @@ class SimulatedWebSocket : public WebSocket {
       if (const auto on_message = peer.on_message) on_message(message);
     });
   }
+  TimeDelta GetMessageAge() const override { return connection_->message_age; }
 
  private:
   SimulatedConnection::Pointer connection_;

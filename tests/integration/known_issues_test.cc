@@ -82,44 +82,6 @@ TEST_F(KnownIssueTest, CallAdmitsWithoutEtcdJustAfterItsSettingsHoldersWereRepla
   EXPECT_TRUE(world_.RunUntil([&] { return alice.IsInCall(); }, 3s));
 }
 
-TEST_F(KnownIssueTest, RecordingThatStartsWithoutAControllerIsReportedAsNotSaving) {
-  ScriptedParticipant& alice = Join("alice", 0);
-  const int controller_index = FindController();
-  api_node_index_ = (controller_index + 1) % kNodeCount;
-  alice.Connect(api_node_index_);
-  world_.RunFor(3s);
-  // Without a majority of monitors, the controller's node is not revoked. etcd stays available.
-  for (int index = 0; index < 3; ++index) cluster_.SetControlHostPaused(index, true);
-  world_.GetMetadataService().SetAvailable(true);
-  world_.RunFor(3s);
-  cluster_.KillNode(controller_index);
-  const json::value summary = RequestJson("POST", "/v1/recordings", R"({"call_id": "call"})");
-  world_.RunFor(6s);
-  const json::value recording =
-      RequestJson("GET", "/v1/recordings/" + std::string(summary.at("recording_id").as_string()));
-  ASSERT_TRUE(alice.IsInCall());
-  ASSERT_TRUE(recording.at("segments").as_array().empty());
-  ExpectKnownIssue("CORE-59", recording.at("health") == "not_saving");
-}
-
-TEST_F(KnownIssueTest, LeaveDuringAShortPauseOfItsNodeDoesNotExtendTheMeeting) {
-  ScriptedParticipant& alice = Join("alice", 0);
-  RequestJson("POST", "/v1/recordings", R"({"call_id": "call"})");
-  world_.RunFor(3s);
-  ASSERT_TRUE(alice.FindLastMessage("call").at("recording").as_bool());
-  world_.GetMetadataService().SetAvailable(false);
-  cluster_.SetNodePaused(0, true);
-  alice.SendMessage(R"({"type": "leave"})");
-  world_.RunFor(3500ms);
-  cluster_.SetNodePaused(0, false);
-  world_.RunFor(3s);
-  world_.GetMetadataService().SetAvailable(true);
-  world_.RunFor(5s);
-  const ScriptedParticipant& newcomer = Join("newcomer", 1);
-  world_.RunFor(3s);
-  ExpectKnownIssue("FIX-74", !newcomer.FindLastMessage("call").at("recording").as_bool());
-}
-
 TEST_F(KnownIssueTest, LateViewerSeesACameraThatSendsNoFurtherKeyframe) {
   const auto is_camera_shown = [&](const CallId& call_id, bool ignores_keyframe_requests) {
     ScriptedRoom& sender = rooms_.emplace_back(world_, cluster_, CreateSdp() + "a=sendonly\n");

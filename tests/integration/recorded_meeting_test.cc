@@ -486,7 +486,99 @@ TEST_F(PausedControllerTest, BufferedConnectionLossDoesNotExtendMeeting) {
 
 TEST_F(PausedControllerTest, BufferedLeaveDoesNotExtendMeeting) {
   Leave(JoinAndPause(controller_index_));
-  ExpectKnownIssue("FIX-74", !IsToldOfRecording(JoinNewcomerAndResume()));
+  EXPECT_FALSE(IsToldOfRecording(JoinNewcomerAndResume()));
+}
+
+// etcd is down, so the node of the recorded meeting's only participant is not revoked.
+class PausedEdgeTest : public RecordedMeetingTest {
+ protected:
+  void StartRecordingAndPause() {
+    path_ = StartRecording();
+    world_.RunFor(3s);
+    GetMetadata().SetAvailable(false);
+    cluster_.SetNodePaused(edge_index_, true);
+  }
+  void ResumeEdge() {
+    cluster_.SetNodePaused(edge_index_, false);
+    world_.RunFor(3s);
+    GetMetadata().SetAvailable(true);
+    world_.RunFor(5s);
+  }
+  bool IsNewcomerRecordedAfterPause() {
+    ResumeEdge();
+    const ScriptedParticipant& newcomer = Join("newcomer", api_node_index_);
+    world_.RunFor(3s);
+    return IsToldOfRecording(newcomer);
+  }
+
+  std::string path_;
+};
+
+TEST_F(PausedEdgeTest, LeaveDuringShortPauseDoesNotExtendMeeting) {
+  ScriptedParticipant& alice = Join("alice", edge_index_);
+  StartRecordingAndPause();
+  Leave(alice, 3500ms);
+  EXPECT_FALSE(IsNewcomerRecordedAfterPause());
+}
+
+TEST_F(PausedEdgeTest, ByeDuringShortPauseDoesNotExtendMeeting) {
+  ScriptedRoom room(world_, cluster_, std::string(kRoomSdp));
+  ASSERT_EQ(room.Dial(edge_index_, "call").status, 200);
+  StartRecordingAndPause();
+  Timer resume_timer(client_host_, [this] { cluster_.SetNodePaused(edge_index_, false); });
+  resume_timer.StartAfter(3500ms);
+  ASSERT_EQ(room.SendRequest(room.CreateRequest("BYE")).status, 200);
+  ExpectKnownIssue("FIX-74", !IsNewcomerRecordedAfterPause());
+}
+
+TEST_F(PausedEdgeTest, ReloadAtEndOfPauseContinuesMeeting) {
+  ScriptedParticipant& alice = Join("alice", edge_index_);
+  StartRecordingAndPause();
+  world_.RunFor(20s);
+  Leave(alice);
+  const ScriptedParticipant& reloaded = Join("alice", api_node_index_);
+  ResumeEdge();
+  EXPECT_TRUE(IsToldOfRecording(reloaded));
+}
+
+TEST_F(PausedEdgeTest, LeaveThatIsReportedDuringNextMeetingIsNoLoss) {
+  ScriptedParticipant& alice = Join("alice", edge_index_);
+  StartRecordingAndPause();
+  Leave(alice, 20s);
+  const ScriptedParticipant& newcomer = Join("newcomer", api_node_index_);
+  ResumeEdge();
+  world_.RunFor(8s);
+  EXPECT_FALSE(IsToldOfRecording(newcomer));
+  EXPECT_NE(GetField(path_, "health"), "not_saving");
+  EXPECT_EQ(GetField(path_, "stop_reason"), "participants_left");
+}
+
+// Without a majority of monitors, the controller's node is not revoked. etcd stays available.
+class MissingControllerTest : public RecordedMeetingTest {
+ protected:
+  json::value StartRecordingAndGetHealth() {
+    world_.RunFor(3s);
+    for (int index = 0; index < 3; ++index) cluster_.SetControlHostPaused(index, true);
+    GetMetadata().SetAvailable(true);
+    world_.RunFor(3s);
+    cluster_.KillNode(controller_index_);
+    const std::string path = StartRecording();
+    world_.RunFor(4s);
+    return GetField(path, "health");
+  }
+};
+
+TEST_F(MissingControllerTest, RecordingOfOccupiedCallIsNotSaving) {
+  Join("alice", edge_index_);
+  EXPECT_EQ(StartRecordingAndGetHealth(), "not_saving");
+  const auto is_fault_event = [](const json::value& event) {
+    return event.at("type") == "recording.not_saving";
+  };
+  ExpectKnownIssue("CORE-59", std::ranges::any_of(events_, is_fault_event));
+}
+
+TEST_F(MissingControllerTest, RecordingOfEmptyCallIsHealthy) {
+  EXPECT_EQ(StartRecordingAndGetHealth(), "ok");
 }
 
 // Alice's edge survives, and cannot report until etcd returns.
@@ -597,7 +689,26 @@ class LostMeetingTest : public RecordedMeetingTest {
 
 TEST_F(LostMeetingTest, NewcomerWithinRejoinTimeoutIsNotRecorded) {
   world_.RunFor(8s);
-  ExpectKnownIssue("CORE-36", !IsNewcomerRecorded(edge_index_));
+  EXPECT_FALSE(IsNewcomerRecorded(edge_index_));
+}
+
+TEST_F(LostMeetingTest, JoinWithinGracePeriodContinuesIt) {
+  world_.RunFor(4500ms);
+  EXPECT_TRUE(IsNewcomerRecorded(edge_index_));
+}
+
+TEST_F(RecordedMeetingTest, RejoinContinuesMeetingIfControllerFailsBeforeItStoresTheLeave) {
+  ScriptedParticipant& alice = Join("alice", edge_index_);
+  StartRecording();
+  world_.RunFor(5s);
+  GetMetadata().SetAvailable(false);
+  Leave(alice, 2s);
+  cluster_.KillNode(controller_index_);
+  GetMetadata().SetAvailable(true);
+  world_.RunFor(6500ms);
+  const ScriptedParticipant& rejoined = Join("alice", edge_index_);
+  world_.RunFor(3s);
+  EXPECT_TRUE(IsToldOfRecording(rejoined));
 }
 
 TEST_F(LostMeetingTest, SecondTakeoverDoesNotExtendIt) {

@@ -40,6 +40,7 @@ void MeetingBinding::SetMeetingEnd(const MeetingTracker::Interval& interval) {
   is_in_progress_ = has_had_newcomers_ = false;
   pending_stop_ = interval.end;
   is_end_observed_ = true;
+  first_join_time_ = interval.first_join_time;
   max_join_time_ = interval.max_join_time;
 }
 
@@ -79,6 +80,14 @@ void MeetingBinding::Update(const RecordingRecord* record, std::optional<WallTim
       SetMeetingEnd(*interval);
     } else {
       is_in_progress_ = tracker.IsOccupied() && tracker.GetMeeting()->start_time <= last_progress_time_;
+    }
+  }
+  // The leave of a participant who counted as lost can be reported after the next meeting has begun.
+  if (pending_stop_ && is_end_observed_ && pending_stop_->reason == StopReason::kParticipantsLost) {
+    const MeetingTracker::Interval* interval = tracker.FindLastMeeting(first_join_time_);
+    if (interval != nullptr && interval->end && interval->end->reason == StopReason::kParticipantsLeft) {
+      pending_stop_ = interval->end;
+      max_join_time_ = interval->max_join_time;
     }
   }
   if (!is_in_progress_ && record != nullptr && record->pending_stop &&
@@ -122,8 +131,9 @@ void MeetingBinding::SetLastActivityTime(WallTime time, std::optional<WallTime> 
   is_end_observed_ = false;
   pending_stop_ = CreateLostStop(std::min(time, now));
   pending_stop_->deadline = std::max(pending_stop_->deadline, now + kRejoinTimeout);
-  // Without a known loss, the participants may have left at that time.
-  max_join_time_ = max_join_time.value_or(pending_stop_->empty_time + kRejoinTimeout);
+  // Without a note, only a join that would continue the meeting after a loss as well as after a leave is
+  // recorded.
+  max_join_time_ = max_join_time.value_or(pending_stop_->empty_time + kMaxLossListingDuration);
 }
 
 }  // namespace ronde

@@ -60,7 +60,8 @@ class MeetingBinding {
   std::optional<PendingStop> pending_stop_;
   // `pending_stop_` is from the tracker. Otherwise a note can replace it with a later one.
   bool is_end_observed_ = false;
-  WallTime max_join_time_;  // Of a participant who continues the meeting of `pending_stop_`.
+  WallTime first_join_time_;  // Of the interval whose end was observed.
+  WallTime max_join_time_;    // Of a participant who continues the meeting of `pending_stop_`.
   std::optional<WallTime> missed_video_time_;
 };
 

@@ -8,8 +8,6 @@ namespace {
 
 // Any one of them keeps a waiting recording from the current meeting, so the oldest can be dropped.
 constexpr size_t kMaxPastIntervalCount = 8;
-// The roster lists a lost participant until the first report after its grace period.
-constexpr TimeDelta kMaxLossListingDuration = kResumeGracePeriod + 1s;
 
 }  // namespace
 
@@ -65,10 +63,29 @@ void MeetingTracker::HandleDeparture(const Departure& departure, WallTime now) {
     return;
   }
   // An edge that could not reach a controller reports it late.
+  if (was_seen && HandleLateLeave(participant.join_time, time)) return;
   if (AddEarlierMeeting(participant.join_time, time)) return;
   AddPresence(participant, time);
   last_leave_time_ = std::max(last_leave_time_, time);
   AddDepartedVideo(participant);
+}
+
+bool MeetingTracker::HandleLateLeave(WallTime join_time, WallTime leave_time) {
+  const auto next = past_intervals_.upper_bound(join_time);
+  if (next == past_intervals_.begin() || leave_time + kRejoinTimeout >= meeting_->start_time) return false;
+  const auto is_lost = [this](const auto& entry) {
+    return entry.second.last_seen_time < meeting_->start_time;
+  };
+  if (std::ranges::any_of(presences_, is_lost)) return false;
+  // The edges report their leaves in any order.
+  const WallTime next_join_time = next != past_intervals_.end() ? next->first : meeting_->start_time;
+  for (const auto& [identity, time] : leave_times_) {
+    if (time < next_join_time) leave_time = std::max(leave_time, time);
+  }
+  Interval& interval = std::prev(next)->second;
+  interval.max_join_time = leave_time + kRejoinTimeout;
+  interval.end = {leave_time, interval.max_join_time, StopReason::kParticipantsLeft};
+  return true;
 }
 
 void MeetingTracker::CorrectLastPresenceTime() {
@@ -182,7 +199,9 @@ void MeetingTracker::EndMeeting(WallTime empty_time) {
     const bool is_of_earlier_meeting = !past_intervals_.empty() && time < meeting_->start_time;
     if (is_of_earlier_meeting || time <= call_end_time_ || time + kResumeTimeout <= end.deadline) continue;
     end = {empty_time, time + kResumeTimeout, StopReason::kParticipantsLost};
-    interval_.max_join_time = std::max(empty_time, std::min(last_leave_time_, empty_time) + kRejoinTimeout);
+    // After a pause of this node, `empty_time` can be long after the last report.
+    interval_.max_join_time = std::max(std::min(empty_time, last_presence_time_ + kRejoinTimeout),
+                                       std::min(last_leave_time_, empty_time) + kRejoinTimeout);
   }
   interval_.end = end;
   last_occupied_time_ = end.empty_time;

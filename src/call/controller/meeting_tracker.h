@@ -10,6 +10,8 @@ namespace ronde {
 // Someone who joins this soon after the last leave continues the meeting, as after reloading a page. It does
 // not follow a lost connection, which keeps its participant in the call for several seconds anyway.
 inline constexpr TimeDelta kRejoinTimeout = 10s;
+// The roster lists a lost participant until the first report after its grace period.
+inline constexpr TimeDelta kMaxLossListingDuration = kResumeGracePeriod + 1s;
 // The SDK tries to resume for 120 s.
 inline constexpr TimeDelta kResumeTimeout = 125s;
 
@@ -70,6 +72,9 @@ class MeetingTracker {
     std::optional<WallTime> loss_time;  // As reported by the edge.
   };
 
+  // Returns true if the leave is that of the last participant who counted as lost in a past meeting, whose
+  // end it corrects.
+  bool HandleLateLeave(WallTime join_time, WallTime leave_time);
   // A report is dated by its processing, which a pause of this node can delay beyond a participant's leave.
   void CorrectLastPresenceTime();
   // See `EdgeReport::unreported_losses`.

@@ -340,9 +340,11 @@ void RecordingSupervisor::UpdateLossNote() {
   // The controller can move while the roster still lists the lost participants.
   const std::optional<WallTime> max_join_time =
       binding_.IsInProgress() ? meeting_.FindMaxJoinTimeAfterLosses() : binding_.FindObservedMaxJoinTime();
+  const std::optional<PendingStop>& stop = binding_.GetPendingStop();
+  const bool is_leave = stop && stop->reason != StopReason::kParticipantsLost;
   if (!max_join_time || !record_ || FindArmedTime(*record_) ||
       (record_->pending_stop && *max_join_time <= record_->pending_stop->empty_time) ||
-      (binding_.GetPendingStop() && binding_.GetPendingStop()->reason != StopReason::kParticipantsLost))
+      (is_leave && (record_->pending_stop || context_.scheduler.GetNow() < next_pending_stop_time_)))
     return loss_note_.WithdrawNote();
   // With these times, a holder of release 0.2.0 changes no record.
   loss_note_.UpdateNote(record_->start_time, record_->start_time, /*video_start_time=*/{},

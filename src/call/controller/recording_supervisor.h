@@ -84,8 +84,8 @@ class RecordingSupervisor {
   void UpdateMeetingNote();
   // Keeps `unwritten_refusal_` and the end of its meeting on other nodes.
   void UpdateRefusalNote();
-  // Keeps the `max_join_time` of a meeting with lost participants on other nodes, unless the record implies
-  // it.
+  // Keeps the `max_join_time` of a meeting without connected participants on other nodes, unless the record
+  // implies it.
   void UpdateLossNote();
   // Returns `MeetingLoss::max_join_time` of the last noted loss, unless the meeting has continued after it.
   std::optional<WallTime> FindNotedMaxJoinTime(WallTime activity_time) const;

@@ -290,8 +290,8 @@ void ClientConnection::HandleMeetingChange() {
   observer_->HandleResumeInfo(CreateResumeInfo(admission_, standby_group_, host_.token_key, host_.context));
 }
 
-void ClientConnection::Leave() {
-  if (session_) session_->MarkAsLeft();
+void ClientConnection::Leave(std::optional<TimeDelta> leave_age) {
+  if (session_) session_->MarkAsLeft(leave_age);
   Close();
 }
 

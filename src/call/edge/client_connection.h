@@ -53,7 +53,8 @@ class ClientConnection {
   void RefreshResumeInfo(bool has_membership_changed);
 
   // Unlike `Close`, it removes the participant from the call at once.
-  void Leave();
+  // See `EdgeCall::RemoveMember` for `leave_age`.
+  void Leave(std::optional<TimeDelta> leave_age = {});
   void CloseWithError(const Error& error);
   void Close();
   bool IsClosing() const { return close_timer_.IsRunning(); }

@@ -29,6 +29,8 @@ constexpr size_t kMaxNotedIdentityCount = 8;
 constexpr size_t kMaxHeldMessageCount = 1000;
 // Bounds the size of a report. The oldest loss is dropped.
 constexpr size_t kMaxUnreportedLossCount = 1000;
+// Outlasts the interval between two reports and the failover of a controller.
+constexpr TimeDelta kOrphanTimeout = 3s;
 
 }  // namespace
 
@@ -42,7 +44,8 @@ EdgeCall::EdgeCall(const EdgeContext& context, const CallId& call_id)
            std::bind_front(&EdgeCall::ApplySettings, this),
            std::bind_front(&EdgeCall::HandleAcknowledgement, this),
            std::bind_front(&EdgeCall::HandleAcceptance, this),
-           std::bind_front(&EdgeCall::AssignMeeting, this), std::bind_front(&EdgeCall::HandleRejoin, this)}),
+           std::bind_front(&EdgeCall::AssignMeeting, this), std::bind_front(&EdgeCall::HandleRejoin, this),
+           [this] { return pause_detector_.FindPauseStart(context_.scheduler.GetNow()).has_value(); }}),
       meeting_note_(call_id, context.scheduler, context.messenger, context.membership, context.meeting_notes),
       audio_(context, call_id,
              {[this](ParticipantId participant_id) {
@@ -162,18 +165,18 @@ void EdgeCall::UpdateMember(const Participant& participant) {
   controller_link_.ScheduleReport();
 }
 
-void EdgeCall::RemoveMember(const Participant& participant, bool has_left) {
+void EdgeCall::RemoveMember(const Participant& participant, bool has_left,
+                            std::optional<TimeDelta> leave_age) {
   LocalParticipant* local = FindGeneration(participant.id, participant.generation);
   if (local == nullptr) return;
   local->member = nullptr;
   const Timestamp now = context_.scheduler.GetNow();
   const WallTime wall_time = context_.scheduler.GetWallTime();
   // A connection that ended during a pause is known to have lasted only until its start.
-  const TimeDelta loss_age = std::clamp(wall_time - participant.join_time, TimeDelta(),
-                                        now - pause_detector_.FindPauseStart(now).value_or(now));
-  local->expiry_time = has_left ? now : now - loss_age + kResumeGracePeriod;
-  local->loss_time =
-      has_left || local->is_handover_pending ? std::nullopt : std::optional(wall_time - loss_age);
+  const TimeDelta max_age = leave_age.value_or(now - pause_detector_.FindPauseStart(now).value_or(now));
+  const TimeDelta age = std::max(TimeDelta(), std::min(wall_time - participant.join_time, max_age));
+  local->expiry_time = has_left ? now : now - age + kResumeGracePeriod;
+  local->loss_time = has_left || local->is_handover_pending ? std::nullopt : std::optional(wall_time - age);
   if (local->is_handover_pending) {
     // It was never the participant's connection, so it gets no grace period and its refusal is no departure.
     local->expiry_time = context_.scheduler.GetNow();
@@ -184,6 +187,7 @@ void EdgeCall::RemoveMember(const Participant& participant, bool has_left) {
   controller_link_.AddDeparture(
       {.participant = local->participant,
        .reason = local->is_superseded ? DepartureReason::kReplaced : DepartureReason::kLeft,
+       .time = local->is_superseded ? wall_time : wall_time - age,
        .is_unadmitted = !local->is_admitted});
 }
 
@@ -486,6 +490,11 @@ void EdgeCall::RecordLateTiles(const std::vector<SourceId>& late_tiles) {
 size_t EdgeCall::CountMembers() const {
   return std::ranges::count_if(participants_,
                                [](const auto& entry) { return entry.second.member != nullptr; });
+}
+
+bool EdgeCall::IsOrphaned() const {
+  return controller_link_.IsTracked() && CountMembers() > 0 &&
+         acknowledgement_time_ < context_.scheduler.GetNow() - kOrphanTimeout;
 }
 
 size_t EdgeCall::CountSenders() const {

@@ -55,7 +55,8 @@ class EdgeCall {
   // Both do nothing if the participant's generation was superseded.
   void UpdateMember(const Participant& participant);
   // A participant who has not left stays in the call for `kResumeGracePeriod`.
-  void RemoveMember(const Participant& participant, bool has_left);
+  // `leave_age` is the time since its leave reached this host, if the transport can tell.
+  void RemoveMember(const Participant& participant, bool has_left, std::optional<TimeDelta> leave_age = {});
 
   // Whether the member may send and receive. A member is admitted once the controller has accepted it. An
   // edge whose settings are current admits some earlier, so that a call outlasts a failure of its controller.
@@ -112,6 +113,8 @@ class EdgeCall {
   const std::shared_ptr<const CompositeFrameTiles>& GetTiles(const FramePointer& composite_frame);
 
   size_t CountMembers() const;
+  // See `QueryOrphanedCallRequest`.
+  bool IsOrphaned() const;
   size_t CountSenders() const;
   // True once nothing is left to serve or to report.
   bool IsIdle() const { return participants_.empty() && controller_link_.IsSynchronized(); }

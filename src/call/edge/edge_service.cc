@@ -1,6 +1,7 @@
 #include "call/edge/edge_service.h"
 
 #include "pipeline/encoding/rendition_messages.h"
+#include "recording/model/meeting_status.h"
 
 namespace ronde {
 namespace {
@@ -51,6 +52,10 @@ EdgeService::EdgeService(const EdgeContext& context, OverloadControl& overload, 
             responder(
                 GetCalls().contains(request.call_id) &&
                 GetCall(request.call_id).GetControllerLink().HasRecordedParticipants(request.recording_id));
+          })),
+      orphaned_call_handler_(context.messenger.RegisterRequestHandler<QueryOrphanedCallRequest>(
+          [this](const MessageSender&, const QueryOrphanedCallRequest& request, const auto& responder) {
+            responder(GetCalls().contains(request.call_id) && GetCall(request.call_id).IsOrphaned());
           })),
       membership_observer_(
           context.membership.AddObserver({.on_lease_changed = [this](bool) { CheckIsolation(); },

@@ -48,6 +48,7 @@ class EdgeService {
   Registration description_handler_;
   Registration coverage_handler_;
   Registration presence_handler_;
+  Registration orphaned_call_handler_;
   Registration membership_observer_;
 };
 

@@ -33,7 +33,7 @@ ParticipantSession::ParticipantSession(const EdgeContext& context, EdgeCall& cal
 ParticipantSession::~ParticipantSession() {
   if (!is_member_) return;
   ReportQuality();
-  call_.RemoveMember(participant_, has_left_);
+  call_.RemoveMember(participant_, has_left_, leave_age_);
 }
 
 void ParticipantSession::ReportQuality() {

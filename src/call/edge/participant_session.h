@@ -50,7 +50,10 @@ class ParticipantSession final : private EdgeCall::Member {
   bool IsHandoverPending() const { return is_handover_pending_; }
   bool CanRenewToken() const { return is_member_ && call_.CanRenewToken(participant_); }
   // Without this, the participant stays in the call for `kResumeGracePeriod` after the session's end.
-  void MarkAsLeft() { has_left_ = true; }
+  void MarkAsLeft(std::optional<TimeDelta> leave_age = {}) {
+    has_left_ = true;
+    leave_age_ = leave_age;
+  }
   // Writes the meeting into the `participant` of a resume token or a room record.
   void CopyMeeting(Participant& participant) const { participant.meeting = participant_.meeting; }
 
@@ -129,6 +132,7 @@ class ParticipantSession final : private EdgeCall::Member {
   enum class Access : uint8_t { kPending, kAdmitted, kEvicted } access_ = Access::kPending;
   bool is_connected_ = false;
   bool has_left_ = false;
+  std::optional<TimeDelta> leave_age_;
   bool is_handover_pending_ = false;
   bool are_sources_hidden_ = false;
   MediaConnection* connection_ = nullptr;

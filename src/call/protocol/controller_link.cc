@@ -89,12 +89,15 @@ void ControllerLink::ApplySettings(const CallSettings& settings) {
 }
 
 void ControllerLink::AddDeparture(Departure departure) {
-  departure.time = scheduler_.GetWallTime();
+  if (!departure.time) departure.time = scheduler_.GetWallTime();
   if (departures_.size() < kMaxDepartureCount) departures_.push_back(std::move(departure));
   ScheduleReport();
 }
 
 void ControllerLink::SendReport() {
+  // The report would continue a recorded meeting whose participants are gone.
+  if (state_.IsRecorded() && callbacks_.is_catching_up())
+    return report_timer_.StartAfter(kRetryBackoff.initial_delay);
   const Timestamp now = scheduler_.GetNow();
   EdgeReport report{call_id_, now};
   callbacks_.fill_report(report);

@@ -34,6 +34,8 @@ class ControllerLink {
     // The controller has named the meeting of the last report's participants.
     std::function<void(const Meeting&)> on_meeting_named = [](const Meeting&) {};
     std::function<void(const Rejoin&)> on_rejoin = [](const Rejoin&) {};
+    // Returns true while the node may not have read the leaves and losses of a pause.
+    std::function<bool()> is_catching_up = [] { return false; };
   };
 
   ControllerLink(CallId call_id, Scheduler& scheduler, Messenger& messenger, Membership& membership,
@@ -54,6 +56,7 @@ class ControllerLink {
   // Applies settings that arrive from another node than the controller. Returns whether `identity`, or anyone
   // if it is empty, was a local participant.
   bool ApplyNotice(const CallSettings& settings, const std::string& identity);
+  // Its `time` defaults to now.
   void AddDeparture(Departure departure);
 
   const CallState& GetState() const { return state_; }

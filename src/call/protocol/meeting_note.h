@@ -21,7 +21,7 @@ struct UnsavedMeeting {
   RONDE_SERIALIZE(recording_id, stop)
 };
 
-// A recorded meeting has only lost participants, and its record does not imply `max_join_time`.
+// A recorded meeting has no connected participant, and its record does not imply `max_join_time`.
 struct MeetingLoss {
   RecordingId recording_id;
   // A later join does not continue the meeting.

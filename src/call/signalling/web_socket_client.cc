@@ -131,7 +131,7 @@ Status WebSocketClient::DispatchMessage(const ClientMessage& message) {
   } else if (std::holds_alternative<CommitMessage>(message)) {
     connection_.CommitHandover();
   } else if (std::holds_alternative<LeaveMessage>(message)) {
-    connection_.Leave();
+    connection_.Leave(web_socket_->GetMessageAge());
   }
   return kOk;
 }

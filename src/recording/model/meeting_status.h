@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "base/result.h"
+#include "cluster/membership/message.h"
 #include "recording/model/ledger.h"
 
 namespace ronde {
@@ -18,6 +19,17 @@ struct MeetingStatus {
   std::optional<PendingStop> end;
 
   RONDE_SERIALIZE(is_known, end)
+};
+
+// The response is true if the node has participants in the call, and no controller has answered it for longer
+// than a failover takes. Release 0.2.0 has no handler.
+struct QueryOrphanedCallRequest {
+  static constexpr MessageType kType{"recording.query_orphaned_call", Lane::kControl};
+  using Response = bool;
+
+  CallId call_id;
+
+  RONDE_SERIALIZE(call_id)
 };
 
 // What a start request asks about its call. Either function may be null.

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "cluster/membership/rendezvous_hash.h"
+#include "recording/model/meeting_status.h"
 #include "recording/model/messages.h"
 #include "recording/repair/ledger_recovery.h"
 
@@ -35,6 +36,21 @@ Task<Result<uint32_t>> QueryWriter(RecordingContext& context, QueryWriterRequest
     co_await SleepFor(context.scheduler, backoff.TakeDelay(context.scheduler));
   }
   co_return Error{ErrorCode::kNotFound, "the ledger's writer is revoked"};
+}
+
+// Only the edges can tell such a call from an empty one.
+Task<bool> HasOrphanedParticipants(RecordingContext& context, CallId call_id, NodeId controller_id) {
+  const QueryOrphanedCallRequest request{call_id};
+  std::vector<Task<Result<bool>>> calls;
+  for (const NodeRecord& node : context.membership.GetLiveNodes()) {
+    if (node.identity.id != controller_id)
+      calls.push_back(context.CallNode(node.identity.id, request, kControllerTimeout));
+  }
+  for (const Task<Result<bool>>& call : calls) {
+    const Result<bool> has_participants = co_await call;
+    if (has_participants && *has_participants) co_return true;
+  }
+  co_return false;
 }
 
 }  // namespace
@@ -106,8 +122,15 @@ Task<Status> AddAnnouncedFault(RecordingContext& context, StoredRecording& recor
       SelectNodeByHash(context.membership.GetSchedulableNodes(), request.call_id)->identity.id;
   const Result<std::optional<SaveFault>> fault =
       co_await context.CallNode(controller_id, request, kControllerTimeout);
-  if (!fault) co_return fault.GetError();
-  record.save_fault = *fault;
+  if (fault) {
+    record.save_fault = *fault;
+    co_return kOk;
+  }
+  // Only a controller starts a writer.
+  if (std::ranges::count(record.ledgers, LedgerState::kOpen, &Ledger::state) > 0) co_return fault.GetError();
+  const bool has_participants = co_await HasOrphanedParticipants(context, request.call_id, controller_id);
+  if (!has_participants) co_return fault.GetError();
+  record.save_fault = SaveFault::kNoWriter;
   co_return kOk;
 }
 

@@ -13,7 +13,8 @@ namespace ronde {
 Task<Result<RecordingRecord>> ReadSavedRecord(RecordingContext& context, RecordingId recording_id);
 // The same for a record that the caller has read.
 Task<Result<RecordingRecord>> ExtendToSavedSegments(RecordingContext& context, StoredRecording recording);
-// Sets `save_fault`, in memory, if the call's controller announces one.
+// Sets `save_fault`, in memory, if the call's controller announces one, or if the call has participants but
+// neither a controller nor a writer.
 Task<Status> AddAnnouncedFault(RecordingContext& context, StoredRecording& recording);
 // Sets `save_fault`, in memory, if a writer has not saved its last frames long after the stop.
 void MarkOverdueFlush(WallTime now, RecordingRecord& record);
