@@ -13,9 +13,11 @@ grace period, not at the takeover. So a later start or newcomer belongs to the n
 **Limits.** The losses are only in the edge's memory, at most 1,000 per call, and a successor of 0.2.0 ignores them. A crash of that edge in the same outage loses them, and its leaves too.
 No fix was built: each edge would have to copy its unanswered reports to other nodes. `UnreportedStayTest.StayOutlastsCrashOfItsEdge` is expected to fail.
 
-**Open.** The `health` of a recording that starts in this outage stays `ok` until a controller runs. It has no writer whose failure would show, and `HealthProbe` ignores a failed query of the controller.
-No fix was attempted. Only the edges know whether the call has participants, so `not_saving` for each failed query would also flag the waiting recordings of empty calls.
+**Health.** A recording that started in this outage had `health: ok`: it has no writer whose failure would show. `not_saving` for each failed query of the controller would also flag the waiting
+recordings of empty calls. So a reader now asks all other nodes whether they have participants whom no controller has answered for 3 s. On real nodes, `health` was `not_saving` 6 s after the start.
 
-**Cost.** One appended field of `EdgeReport`.
+**Open.** Only the controller sends `recording.not_saving`, so that webhook and the log line wait until one runs. Moving them to another node was not attempted.
 
-**Tests.** `UnreportedLossTest`, and the expected failure `KnownIssueTest.RecordingThatStartsWithoutAControllerIsReportedAsNotSaving`.
+**Cost.** One appended field of `EdgeReport`. A read of an active recording with neither a writer nor a controller sends one request to each node, and waits up to 300 ms longer. An edge of 0.2.0 does not answer it.
+
+**Tests.** `UnreportedLossTest` and `MissingControllerTest`, which has the webhook as an expected failure.
