@@ -100,7 +100,9 @@ void LaneReceiver::WriteRecords(Timestamp now, RecordWriter& writer, TimeDelta c
   }
   if (ack_time_ == Timestamp::max() || (ack_time_ > now && writer.IsEmpty())) return;
   const AckRecord ack{lane_, next_offset_, CollectUnreportedGaps()};
-  if (!ack.missing_ranges.empty()) last_gap_report_time_ = now;
+  // Reports of later gaps must not postpone the repetition for the gap that blocks the lane.
+  if (!ack.missing_ranges.empty() && ack.missing_ranges.front().begin == next_offset_)
+    last_gap_report_time_ = now;
   writer.WriteAck(ack);
   acked_offset_ = next_offset_;
   ack_time_ = Timestamp::max();
