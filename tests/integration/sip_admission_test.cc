@@ -1,5 +1,6 @@
 // What the call and its webhook learn of a room that dials.
 
+#include <boost/algorithm/string/replace.hpp>
 #include <boost/json/serialize.hpp>
 
 #include "rtc/sip/sip_credentials.h"
@@ -37,11 +38,31 @@ class SipAdmissionTest : public ApiTest {
     return room.SendRequest(invite).status;
   }
 
-  void ExhaustEncoderSlots() {
-    for (int index = 0; index <= kNodeCount; ++index) {
-      if (AddRoom(CreateSdp()).Dial(0, fmt::format("other{}", index)).status == 486) return;
-    }
-    FAIL() << "no room was refused";
+  // The CANCEL arrives after the controller has the room in its roster, and before the standbys have replied.
+  int DialAndCancel(int node_index, const CallId& call_id) {
+    simulation::SimulatedNetwork& network = world_.GetNetwork();
+    const auto set_input_conditions = [&](const simulation::LinkConditions& conditions) {
+      for (int index = 0; index < kNodeCount; ++index) {
+        if (index != node_index)
+          network.SetConditions(cluster_.GetNodeHost(index), cluster_.GetNodeHost(node_index), conditions);
+      }
+    };
+    ScriptedRoom& room = AddRoom(CreateSdp());
+    std::string cancel;
+    Timer cancel_timer(room.host,
+                       [&] { room.sip_socket->SendDatagram(room.dialog.next_hop.address, AsBytes(cancel)); });
+    network.SetDatagramFilter([&](const SocketAddress&, const SocketAddress&, ByteView datagram) {
+      if (AsText(datagram).starts_with("INVITE ")) {
+        cancel = boost::replace_all_copy(std::string(AsText(datagram)), "INVITE", "CANCEL");
+        cancel_timer.StartAfter(70ms);
+      }
+      return true;
+    });
+    set_input_conditions({.delay = 80ms});
+    const int status = DialAsBoardroom(room, node_index, call_id);
+    set_input_conditions({});
+    network.SetDatagramFilter({});
+    return status;
   }
 
   std::vector<std::string> ListEvents(const CallId& call_id) {
@@ -60,12 +81,10 @@ class SipAdmissionTest : public ApiTest {
 };
 
 TEST_F(SipAdmissionTest, OnlyAnAnsweredInviteReplacesTheIdentitysCall) {
-  ExhaustEncoderSlots();
   ScriptedRoom& phone = AddRoom(kPhoneSdp);
   ASSERT_EQ(DialAsBoardroom(phone, 0, "call"), 200);
   world_.RunFor(2s);
-  for (const int node_index : {0, 1})
-    ASSERT_EQ(DialAsBoardroom(AddRoom(CreateSdp()), node_index, "call"), 486);
+  for (const int node_index : {0, 1}) ASSERT_EQ(DialAndCancel(node_index, "call"), 487);
   EXPECT_THAT(ListEvents("call"), ElementsAre("call.started", "participant.joined"));
   EXPECT_EQ(phone.CountRequests("BYE"), 0);
 
@@ -76,8 +95,7 @@ TEST_F(SipAdmissionTest, OnlyAnAnsweredInviteReplacesTheIdentitysCall) {
 }
 
 TEST_F(SipAdmissionTest, RefusedInviteCausesNoEvent) {
-  ExhaustEncoderSlots();
-  ASSERT_EQ(DialAsBoardroom(AddRoom(CreateSdp()), 1, "call"), 486);
+  ASSERT_EQ(DialAndCancel(1, "call"), 487);
   EXPECT_THAT(ListEvents("call"), IsEmpty());
 }
 
@@ -95,11 +113,10 @@ TEST_F(SipAdmissionTest, RoomThatDialsByShortPinOrWithoutAnOfferIsNotResumed) {
 }
 
 TEST_F(SipAdmissionTest, RefusedInviteEndsNoResumeTokenOfItsIdentity) {
-  ExhaustEncoderSlots();
   ScriptedParticipant& client = Join("boardroom", 0);
   client.CloseConnection();
   world_.RunFor(7s);
-  ASSERT_EQ(DialAsBoardroom(AddRoom(CreateSdp()), 1, "call"), 486);
+  ASSERT_EQ(DialAndCancel(1, "call"), 487);
   world_.RunFor(1s);
   client.Connect(0);
   world_.RunFor(1s);

@@ -5,7 +5,6 @@
 
 #include "media/stamp/frame_stamp.h"
 #include "rtc/sip/room_headers.h"
-#include "testing/known_issue.h"
 #include "tests/integration/sip_room_test_support.h"
 #include "tools/loadgen/speech_payload.h"
 
@@ -513,37 +512,54 @@ TEST_F(SipRoomTest, MixesAudioWithin80MsOfTheComposite) {
 
 class SipBudgetTest : public SipRoomTest {
  protected:
+  static constexpr std::string_view kRefusedStatus = "refuse encoder_budget_exhausted";
+  static constexpr std::string_view kServedStatus = "transcode composite";
+
   SipBudgetTest() : SipRoomTest(1) {}
+
+  void ExhaustEncoderSlots() {
+    for (int index = 0; index < 4; ++index) {
+      ASSERT_EQ(AddRoom().Dial(index, fmt::format("call-{}", index)).status, 200);
+      world_.RunFor(1s);
+    }
+  }
+
+  static std::string DialForVideoStatus(ScriptedRoom& room, const CallId& call_id) {
+    const SipMessage response = room.Dial(4, call_id);
+    EXPECT_EQ(response.status, 200);
+    return std::string(response.FindHeader(kVideoStatusHeader));
+  }
 };
 
 TEST_F(SipBudgetTest, AnswersARoomWithoutASlotInACallWithoutCameras) {
-  for (int index = 0; index < 4; ++index) {
-    ASSERT_EQ(AddRoom().Dial(index, fmt::format("call-{}", index)).status, 200);
-    world_.RunFor(1s);
-  }
-  ExpectKnownIssue("DOC-5", AddRoom().Dial(4, "call-4").status == 200);
+  ExhaustEncoderSlots();
+  ScriptedRoom& room = AddRoom();
+  ASSERT_EQ(DialForVideoStatus(room, "call-4"), kRefusedStatus);
+  world_.RunFor(10s);
+  ScriptedRoom& speaker = AddRoom();
+  ASSERT_EQ(speaker.Dial(3, "call-4").status, 200);
+  speaker.StartCamera();
+  speaker.StartMicrophone();
+  world_.RunFor(3s);
+  EXPECT_GT(room.CountAudiblePackets(), 0);
+  EXPECT_GT(room.CountKeyframes(), 0);
 }
 
-TEST_F(SipBudgetTest, RefusesARoomWithoutASlotAndAdmitsOneThatSharesAComposite) {
-  for (int index = 0; index < 4; ++index) {
-    ASSERT_EQ(AddRoom().Dial(index, fmt::format("call-{}", index)).status, 200);
-    world_.RunFor(1s);
-  }
+TEST_F(SipBudgetTest, RefusesACompositeWithoutASlotAndAdmitsARoomThatSharesOne) {
+  ExhaustEncoderSlots();
   ScriptedRoom& room = AddRoom();
-  const SipMessage refusal = room.Dial(4, "call-4");
-  EXPECT_EQ(refusal.status, 486);
-  EXPECT_EQ(refusal.FindHeader(kVideoStatusHeader), "refuse encoder_budget_exhausted");
-  EXPECT_THAT(refusal.warning, HasSubstr("no encoder slot"));
-  EXPECT_EQ(AddRoom().Dial(4, "call-0").status, 200);
+  EXPECT_EQ(DialForVideoStatus(room, "call-4"), kRefusedStatus);
+  EXPECT_EQ(DialForVideoStatus(AddRoom(), "call-0"), kServedStatus);
+  EXPECT_EQ(room.CountKeyframes(), 0);
   rooms_[1].SendRequest(rooms_[1].CreateRequest("BYE"));
   world_.RunFor(2s);
-  EXPECT_EQ(room.Dial(4, "call-4").status, 200);
+  EXPECT_GT(room.CountKeyframes(), 0);
   // A room that vanishes releases its slot too.
   world_.RunFor(1s);
-  EXPECT_EQ(AddRoom().Dial(4, "call-5").status, 486);
+  EXPECT_EQ(DialForVideoStatus(AddRoom(), "call-5"), kRefusedStatus);
   room.host.Crash();
   world_.RunFor(70s);
-  EXPECT_EQ(AddRoom().Dial(4, "call-5").status, 200);
+  EXPECT_EQ(DialForVideoStatus(AddRoom(), "call-5"), kServedStatus);
 }
 
 }  // namespace

@@ -175,20 +175,12 @@ void RoomSession::ReportRecordingFault() {
   SendInfo(std::move(info));
 }
 
+// A room whose composite is refused is answered too. It gets audio, and other cameras where it can decode
+// them.
 void RoomSession::AnswerInvite() {
   if (media_.IsReceivingVideo() && !decision_ && !media_.IsAtEntry()) return;
   UpdateVideoStatus();
   const auto& [invite, peer] = *first_invite_;
-  // With another camera in the call, the room is forwarded the speaker until a slot frees.
-  // While the control plane is unavailable, no node could do better, so the room gets audio until it returns.
-  if (decision_ && decision_->mode == DeliveryMode::kRefuse && !decision_->needs_h264_cameras &&
-      decision_->reason == DeliveryReason::kEncoderBudgetExhausted) {
-    SipMessage response = CreateRefusal(
-        invite, {ErrorCode::kResourceExhausted, "no encoder slot is free for the call's composite"},
-        GetLocalTag());
-    AddVideoStatus(response);
-    return RefuseInvite(std::move(response));
-  }
   if (!replicator_.IsReplicated() && !media_.IsAtEntry()) return;
   SipMessage response = CreateAcceptance(invite);
   AddVideoStatus(response);
