@@ -67,3 +67,12 @@ the monitors' old votes ([3.3](known_3_3_node_without_lease_or_revocation.md)). 
 | Expected failures CORE-36, CORE-41, FIX-35, FIX-46, FIX-62, FIX-64, LEAK-15, AUDIO-4, 1.4, 2.3 | Assert the promise | Stricter. CORE-36 and the last four keep an expected failure for a narrower case. |
 | `OldDiskDoesNotRestoreRecordingWhoseTombstoneIsGone` | An earlier assertion too | Stricter |
 | `failover_reserve_test.cc`, `recorded_meeting_test.cc`, `settings_restore_test.cc`, `webhook_test.cc`, the browser tests and their helpers | Extracted helpers and new options | No other assertion or default changed |
+
+## Strictness that was lost before commit d02dd3ae
+
+| Test | Result |
+|---|---|
+| `OverloadTest.ThreeTimesTheCpuLeavesAdmittedCallsServed` | The maximum is bounded again, but at 1.4 s instead of 1 s: [SIM-4](sim_4_late_refusal.md) is open. |
+| `CallPlacementTest.SpreadsCallsByLoad` | Its former assertion, that none of four calls of four is on one node, fails for one call. The strategy draws nodes without regard to calls. `SpreadsCallsOfFourPhones` allows 8 such calls of 200, and has 2. |
+| The workloads of 5.6, 5.7 and 5.10 at 92365bde | They run unchanged as `substitute_after_slight_loss.toml`, `handshakes_hang_after_timeout.toml` and `handshakes_hang_after_unanswered_join.toml`. |
+| Seeds 710016327 (5.6), 730002969 (5.7), 530008175 (5.10) and 531001895 (5.12) | They pass, but are no regression tests. Their events are those of the open issues, and fail for 4, 9, 1 and 4 of the seeds 1 to 60, so an unrelated change can fail them. |

@@ -5,11 +5,11 @@ stronger statement, that statement stays and the README lists the bug.
 
 | | Stronger statement, and what contradicted it | Result |
 |---|---|---|
-| 1 | What was admitted stays served; viewers are shed | **Open, DOC-1.** The survivors of a failure cannot send more than their links carry. `OverloadTest.AdmittedViewersStayServedWhileANodeIsDown` |
+| 1 | What was admitted stays served; viewers are shed | **Open**, [DOC-1](doc_1_shedding_after_failure.md). The survivors of a failure cannot send more than their links carry. `OverloadTest.AdmittedViewersStayServedWhileANodeIsDown` |
 | 2 | Video resumes within 3 s; it takes 6 or 22 s under saturation | **Open**, TIME-12 and DOC-1. The promise has no load condition. No test shows the 22 s, which were measured on 600 nodes. |
 | 3 | Faults give no wrong result; the next meeting is recorded, and a tile steps back | **Open**, 2.1 and 2.3. The guarantees link to the known issues. |
 | 4 | A receiver never accepts an earlier epoch; a node forgets it after 5 s | Fixed in the code: doc_4_forgotten_epoch.md. |
-| 5 | A room without a slot is answered; it gets 486 | **Open, DOC-5**, for a call without another camera. The SIP manual and `SipBudgetTest` require that refusal, so it was not changed, and the changelog of 0.2.0 now has the condition. `AnswersARoomWithoutASlotInACallWithoutCameras` |
+| 5 | A room without a slot is answered; it gets 486 | **Fixed** by [DOC-5](doc_5_room_refused_without_slot.md). |
 | 6 | Requests are idempotent; each issued a short PIN | **Fixed** for requests with an `idempotency_key`; see below. |
 | 7 | A participant stays 5 s, 20 s or 125 s | These are the timeouts of the roster, the webhooks and the recording. The protocol names all three. |
 | 8 | A removal refuses tokens; `connect()` resolved | **Fixed** by [2.16](known_2_16_connect_before_admission.md). |

@@ -6,7 +6,7 @@ A model reviewer judged every loosening since 0.1.0, and marked 17 for restorati
 | ID | Now | What it showed |
 |---|---|---|
 | 6.3 | A sender's downlink excuses a late resume only while it is down. | Nothing |
-| 6.5 | The keyframe interval is granted only if the sender's node or uplink failed. | **Open, 6.5**: `viewer_waits_for_periodic_keyframe.toml`. A fix must decode every such source from its last keyframe, which is a new feature. |
+| 6.5 | The keyframe interval is granted only if the sender's node or uplink failed. | **Open**, [6.5](known_6_5_viewer_waits_for_keyframe.md): `viewer_waits_for_periodic_keyframe.toml`. A fix must decode every such source from its last keyframe, which is a new feature. |
 | 6.6 | Neither a refusal of a running rendition nor a shedding notice excuses a late resume. | TIME-12 |
 | 6.8 | A screen must be flagged once a frame is overdue on a dropped uplink. Only the workload's clock drift is allowed. | **Open, 2.11**: `late_flag_of_dead_screen.toml`. A live sender of a static screen may be silent for longer than 200 ms. **Open, 6.8**: `FlagsATileWhoseDelayGrowsSlowly`, and random seed 2719. In RTP timestamps a growing queue equals a slow clock. |
 | 6.9 | Only a node that is stopped or cut off excuses a failed start. | Nothing |

@@ -15,4 +15,17 @@ node's queue: the handshake alone took up to 280 ms instead of 60.
 
 The first two let seed 1 pass, but only by changing its history.
 
-**Test.** That test expects the maximum to exceed 1 s, and requires 1 s of the 99th percentile.
+**A second cause.** The handshakes of refused clients saturate the node with the fewest participants. Its load counts for at most a twelfth per client, so it
+seems to have room, attracts more of them, and names the short retry period.
+
+| Failed attempt, seeds 1 to 60 | Seeds above 1 s | Seeds with `admitted_served_share` below 0.999 |
+|---|---|---|
+| Unchanged; the maximum is 2,039 ms | 8 | 15 |
+| A: while clients arrive, the least of the last three samples can replace the median | 6 | 10 |
+| B: the retry period follows the load without that limit | 8 | 15 |
+| A and B | 4 | 10 |
+| A, B, and a cost that is measured from 12 clients and a load of 10% | 4 | 13 |
+| A, and in a full cluster the placement avoids no node | 5 | 21 |
+| The same with the last sample alone, so that any stall during joins refuses calls | 1 | 13 |
+
+**Test.** That test expects the maximum to exceed 1 s. It requires 1.4 s of the maximum, and 1 s of the 99th percentile.

@@ -64,7 +64,8 @@ TEST_F(OverloadTest, ThreeTimesTheCpuLeavesAdmittedCallsServed) {
   EXPECT_GT(GetFigure("/served_share_by_group/excess"), 0.05);
   EXPECT_GT(GetFigure("/admission/clients_refused"), 100);
   EXPECT_LT(GetFigure("/admission/refusal_ms/p99"), 1000);
-  // About one history in twelve shows it, and another build can have another history.
+  EXPECT_LT(GetFigure("/admission/refusal_ms/max"), 1400);
+  // About one history in eight shows it, and another build can have another history.
 #if defined(NDEBUG) && !defined(__SANITIZE_ADDRESS__)
   ExpectKnownIssue("SIM-4", GetFigure("/admission/refusal_ms/max") < 1000);
 #endif

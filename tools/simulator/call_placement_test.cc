@@ -50,8 +50,15 @@ TEST(CallPlacementTest, KeepsCallsAndTheirEncodersOnOneNode) {
   }
 }
 
+// Uniform draws from six nodes put one call of four in 216 on a single node, and `together` nearly all.
+TEST(CallPlacementTest, SpreadsCallsOfFourPhones) {
+  const auto counts = CountParticipants(
+      SimulateCalls("spread", "calls = [{ count = 200, members = { phone = 4 }, join_spread_s = 1 }]", 0));
+  ASSERT_EQ(counts.size(), 200);
+  EXPECT_LE(std::ranges::count_if(counts, [](const auto& call) { return call.second.size() == 1; }), 8);
+}
+
 TEST(CallPlacementTest, SpreadsCallsByLoad) {
-  // The nodes are drawn at random, so a correct placement puts some calls of four on one node.
   const auto counts = CountParticipants(SimulateCalls(
       "spread", "calls = [{ count = 4, members = { phone = 12 }, recorded_share = 1, join_spread_s = 1 }]"));
   ASSERT_EQ(counts.size(), 4);

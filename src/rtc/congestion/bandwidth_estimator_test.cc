@@ -4,6 +4,7 @@
 #include <rapidcheck/gtest.h>
 
 #include "rtc/congestion/downlink_test_support.h"
+#include "testing/known_issue.h"
 
 namespace ronde {
 namespace {
@@ -174,6 +175,14 @@ TEST_P(BandwidthEstimatorTest, KeepsAudioBelowLowestLayerAndRecoversVideo) {
   simulation.GetConditions().rate_kbps = 2'000;
   simulation.RunFor(5s);
   EXPECT_GE(simulation.GetQualityIndex(), 4);
+}
+
+// Audio takes 59 kbps, and one detection probe 330 ms.
+TEST_P(BandwidthEstimatorTest, ProbesDoNotAccumulateOnLinkJustAboveAudioRate) {
+  DownlinkSimulation simulation = ReachBestQuality(kPhoneLink, kMainView);
+  simulation.GetConditions().rate_kbps = 65;
+  simulation.RunFor(30s);
+  ExpectKnownIssue("5.24", simulation.RunFor(60s).max_audio_queueing_delay < 700ms);
 }
 
 TEST_P(BandwidthEstimatorTest, StaysOnLowerLayerForFiveMinutesBetweenTwoLayers) {

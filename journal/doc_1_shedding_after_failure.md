@@ -1,0 +1,18 @@
+# DOC-1: admitted viewers are shed after a failure
+
+**Open.** A model found it as a [contradiction](contradictions.md).
+
+**Cause.** Joins are admitted up to a mean load of 72%, and the loss of one zone of three raises that to 108%. Calls that the failover splits add traffic between nodes.
+
+**Failed attempt.** A larger reserve. The test's 36 clients on three links of 26 Mbit/s, simulated with the seeds 1 to 3:
+
+| Limit for new calls | Refused clients | `admitted_served_share` after the kill |
+|---|---|---|
+| 68%, unchanged | 0, 3, 0 | 0.76, 0.50, 0.89 |
+| 55% | 6, 12, 8 | 0.97, 0.43, 1 |
+| 45% | 6, 12, 9 | 0.59, 0.88, 0.77 |
+| 35% | 18, 15, 12 | 1, 1, 0.82 |
+
+A limit that refuses a third to a half of the clients still does not keep the promise in every run.
+
+**Expected failure.** `OverloadTest.AdmittedViewersStayServedWhileANodeIsDown`.
