@@ -33,6 +33,23 @@ TEST(KnownIssueFigureTest, VideoResumesWithin3SecondsAtTheAdmissionLimit) {
   ExpectKnownIssue("TIME-12", is_promise_kept);
 }
 
+// The pause splits calls in about one seed of six.
+TEST(KnownIssueFigureTest, GatheringDoesNotPauseVideoAcrossTheResumeDeadline) {
+  const std::string workload = R"(
+    duration_s = 27
+    warmup_s = 3
+    cluster = { nodes = 5 }
+    calls = [{ name = "main", count = 6, members = { browser = 4, phone = 2 }, join_spread_s = 1 }]
+    events = [
+      { at_s = 0.1, for_s = 22.25, action = "kill_node", target = "random" },
+      { at_s = 4, for_s = 0.58, action = "pause_node", target = "most_participants", count = 2 },
+    ])";
+  bool is_promise_kept = true;
+  for (int seed = 1; seed <= 48 && is_promise_kept; ++seed)
+    is_promise_kept = MeasureFigure(fmt::format("seed = {}{}", seed, workload), "/resume_ms/max") <= 3000;
+  ExpectKnownIssue("5.5", is_promise_kept);
+}
+
 TEST(KnownIssueFigureTest, DrainFreezesAPhonesViewForAtMost300Milliseconds) {
   const std::string workload = R"(
     duration_s = 12
