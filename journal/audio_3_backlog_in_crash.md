@@ -20,10 +20,17 @@ Found while fixing [FIX-16](fix_16_crash_after_stall.md).
 
 **Measured** as above, one run each: 1.16 s of speech were missing outside the gap, and now 0.10 s are. No packet was saved twice.
 
-**Cost.** One appended field in the tail, which is sent with each frame during such a backlog. A holder or successor of 0.2.0 drops it. By reading, a writer that crashes between its stop or
-handover and its last append has the backlog saved twice.
+**Cost.** One appended field in the tail, which is sent with each frame during such a backlog. A holder or successor of 0.2.0 drops it.
 
 **Test.** `WriterBufferTest.SavesOnlyTheQueuedAudioThatWasNotMixedBeforeTheCrash`.
+
+## A backlog that was saved twice
+
+**Cause.** A writer that ended during a storage fault added the mix of its queue to the tail. If its node then failed, the successor saved both the mix and the queue.
+
+**Fix.** An appended field of the tail says that the queue was flushed. The successor then saves only the mix.
+
+**Test.** `WriterBufferTest.SavesQueuedAudioOnceIfTheWriterIsKilledAfterItsFlush`. It was not run on real nodes.
 
 **Open.** The catch-up and the overlap remain: the delay
 left more speech than there is time up to the stop.

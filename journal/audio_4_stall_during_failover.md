@@ -22,5 +22,19 @@ it holds up to 10 s or 1 MiB, for 10 minutes. An edge of 0.2.0 keeps nothing, an
 
 **Tests.** `RecordingAudioTest.KeepsStalledSpeechThatArrivesBetweenTwoWriters` and the four after it, and `LateAudioTest.PlaysBeforeALongGap`.
 
-**Open.** No writer reads the packets if the recording stops during the failover, or if their edge fails or loses its last participant
-(expected failure: `KeepsStalledSpeechOfSpeakerWhoLeavesBetweenTwoWriters`).
+## An edge that has lost its last participant
+
+**Cause.** The successor reads only the edges that are in the call.
+
+**Fix.** An edge with unread stalled packets and no further audio reads the composite's owner from etcd, and offers them to it.
+
+**Rejected.** A list of former edges from the controller, which can fail with the writer. A question to all nodes, which each failover would pay for.
+
+**Measured** on four real nodes: the writer was killed just before the end of a stall of 3 s, and the speaker left 100 ms after it. 2.58 s were missing outside the gap, and now none are.
+
+**Cost.** Such an edge reads one key twice a second, for up to 10 s.
+
+**Test.** `KeepsStalledSpeechOfSpeakerWhoLeavesBetweenTwoWriters`.
+
+**Open** (`KeepsStalledSpeechOfEdgeThatFailsBetweenTwoWriters`). No writer reads the packets if the recording stops during the failover, if their edge fails, or if it has left the call and no writer starts within 10 s.
+No marker was built. A gap cannot overlap saved segments, and no surviving node knows what a failed edge had received.

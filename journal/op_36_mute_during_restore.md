@@ -10,6 +10,7 @@ Those are ranked among both the backup's nodes and the registered ones. If it fi
 **Rejected.** A better merge alone would not help, since the publication evicts with a final reason. A window that starts with each node would delay calls after every later restart.
 
 **Limits.** If all three nodes of a call register more than 10 s after the first node, the backup's settings apply until then, as in [1.3](known_1_3_restore_undoes_moderation.md).
+The expected failure is `KeepsRemovalWhileItsThreeHoldersAreLate`. No other node can tell late holders from failed ones, so a fix would refuse every call of three failed nodes for good. None was built.
 
 **Cost.** In those 10 s, three to six requests per read or change, repeated for up to 1 s if one fails. After a restore, each registration reads the list of known nodes once.
 

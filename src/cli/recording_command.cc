@@ -93,9 +93,9 @@ Result<int> ListRecordings(const RecordingOptions& options) {
   PrintResponse(options, recordings, FormatRecordingTable(recordings));
   const json::value* is_complete = listing->as_object().if_contains("is_complete");
   if (is_complete == nullptr || *is_complete == true) return 0;
-  return Error{
-      ErrorCode::kDataCorrupted,
-      "the list omits records that the node cannot decode; see recording_record_unreadable in the logs"};
+  return Error{ErrorCode::kDataCorrupted,
+               "the list may be incomplete: etcd was just restored, or the node cannot decode a record (see "
+               "recording_record_unreadable in the logs)"};
 }
 
 Result<int> VerifyRecording(const RecordingOptions& options) {

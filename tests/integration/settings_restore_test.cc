@@ -1,5 +1,6 @@
 #include "call/controller/settings_store.h"
 #include "cluster/membership/membership_keys.h"
+#include "cluster/membership/rendezvous_hash.h"
 #include "testing/known_issue.h"
 #include "tests/integration/api_test_support.h"
 
@@ -10,7 +11,7 @@ class SettingsRestoreTest : public ApiTest {
  protected:
   void SaveBackup() { backup_ = world_.GetMetadataService().ReadRange({"call-settings/", true}); }
   // Only the disks keep anything.
-  void RestoreBackup(TimeDelta disk_latency = 0s) {
+  void RestoreMetadata() {
     simulation::SimulatedMetadataService& metadata = world_.GetMetadataService();
     world_.RunFor(3s);
     for (int index = 0; index < kNodeCount; ++index) cluster_.KillNode(index);
@@ -22,6 +23,9 @@ class SettingsRestoreTest : public ApiTest {
     values[std::string(kClusterGenerationKey)] = std::to_string(++generation_);
     for (const auto& [key, value] : values)
       ASSERT_TRUE(metadata.ApplyTransaction({.writes = {{key, value}}}));
+  }
+  void RestoreBackup(TimeDelta disk_latency = 0s) {
+    RestoreMetadata();
     for (int index = 0; index < kNodeCount; ++index) {
       if (disk_latency > 0s) cluster_.GetNodeHost(index).GetDisk().SetLatency(disk_latency);
       ASSERT_TRUE(cluster_.RestartNode(index, index < 2 ? EventDisk::kEmpty : EventDisk::kKept));
@@ -80,6 +84,25 @@ TEST_F(SettingsRestoreTest, MuteBeforeTheCopiesAreWrittenBackKeepsAReadmission) 
   for (int attempt_count = 0; SendRequest(mute).status != 200; ++attempt_count) ASSERT_LT(attempt_count, 10);
   world_.RunFor(15s);
   EXPECT_TRUE(Join("alice", 0).IsInCall());
+}
+
+TEST_F(SettingsRestoreTest, KeepsRemovalWhileItsThreeHoldersAreLate) {
+  SaveBackup();
+  RequestJson("POST", "/v1/calls/call/participants/alice/remove");
+  RestoreMetadata();
+  std::vector<NodeRecord> nodes(kNodeCount);
+  for (uint32_t index = 0; index < nodes.size(); ++index) nodes[index].identity.id = NodeId{index};
+  const std::vector<const NodeRecord*> ranked_nodes = RankNodesByHash(nodes, "call");
+  for (const NodeRecord* node : std::span(ranked_nodes).last(2)) {
+    api_node_index_ = static_cast<int>(ToInteger(node->identity.id));
+    ASSERT_TRUE(cluster_.RestartNode(api_node_index_, EventDisk::kKept));
+  }
+  world_.RunFor(15s);
+  ScriptedParticipant& alice =
+      participants_.emplace_back(client_host_, cluster_.GetEndpoints(), "call", "alice");
+  alice.Connect(api_node_index_);
+  world_.RunFor(3s);
+  ExpectKnownIssue("OP-36", !alice.IsInCall());
 }
 
 TEST_F(SettingsRestoreTest, KeepsRemovalThatThePreviousReleaseStored) {

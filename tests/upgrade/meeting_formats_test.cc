@@ -1,8 +1,10 @@
-// The resume token, the room dialog and the meeting note as release 0.2.0 writes them. Never regenerate them.
+// The resume token, the room dialog, the meeting note and the node record as release 0.2.0 writes them. Never
+// regenerate them.
 
 #include <gtest/gtest.h>
 
 #include "call/protocol/meeting_note_store.h"
+#include "cluster/membership/membership_keys.h"
 #include "gateway/sip/room_record_store.h"
 #include "platform/files.h"
 #include "testing/simulated_io/simulated_world.h"
@@ -87,6 +89,15 @@ TEST(MeetingFormatsTest, ReadsMeetingNote) {
   const MeetingNoteStore store(disk);
   world.RunFor(1s);
   EXPECT_EQ(Serialize(store.FindAbandonedNote(Timestamp()).value()), Serialize(CreateNote()));
+}
+
+TEST(MeetingFormatsTest, ReadsNodeRecord) {
+  const NodeRecord expected{.identity = {NodeId{1}, Incarnation{7}},
+                            .zone = "zone-1",
+                            .peer_address = *SocketAddress::Parse("127.0.0.1:25201"),
+                            .public_url = "http://127.0.0.1:25001",
+                            .encoder_slots = 8};
+  EXPECT_EQ(*DecodeNodeRecord({GetNodeKey(NodeId{1}), ReadFixture("node_record.bin"), 7}), expected);
 }
 
 }  // namespace

@@ -89,8 +89,7 @@ void RenditionSupervisor::RequestHandover() {
   const Membership& membership = context_.membership;
   if (!successor_ || membership.FindNode(*successor_) == nullptr) {
     const std::vector<NodeId> candidates =
-        RankEncoderNodes(ListPlacementNodes(membership, specification_->content.tiles),
-                         specification_->preferred_node, context_.scheduler.GenerateRandom());
+        RankCandidates(ListPlacementNodes(membership, specification_->content.tiles));
     if (candidates.empty()) return;
     successor_ = candidates.front();
   }
@@ -146,12 +145,26 @@ void RenditionSupervisor::PlaceRendition() {
   if (!specification_->recording_id && now < reservation_end_time)
     return timer_.StartAt(std::min(reservation_end_time, now + kReservationPollInterval));
   free_slot_time_.reset();
-  candidates_ = RankEncoderNodes(nodes, specification_->preferred_node, context_.scheduler.GenerateRandom());
+  candidates_ = RankCandidates(nodes);
   std::ranges::stable_partition(candidates_,
                                 [this](NodeId node_id) { return !failed_nodes_.contains(node_id); });
   candidates_.resize(std::min(candidates_.size(), kMaxCandidates));
   std::ranges::reverse(candidates_);
   TryNextCandidate();
+}
+
+std::vector<NodeId> RenditionSupervisor::RankCandidates(std::span<const PlacementNode> nodes) const {
+  std::vector<NodeId> candidates =
+      RankEncoderNodes(nodes, specification_->preferred_node, context_.scheduler.GenerateRandom());
+  const auto is_upgraded = [this](NodeId node_id) {
+    const NodeRecord* node = context_.membership.FindNode(node_id);
+    return node != nullptr && node->keeps_predecessor_buffer;
+  };
+  // A writer can have a buffer before it reports a fault.
+  if (specification_->recording_id &&
+      (specification_->overlay.has_recording_fault || (location_ && is_upgraded(location_->origin.id))))
+    std::ranges::stable_partition(candidates, is_upgraded);
+  return candidates;
 }
 
 // Otherwise a freed slot goes to whichever refused rendition retries first, usually one on the slot's own

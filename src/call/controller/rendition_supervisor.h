@@ -8,6 +8,7 @@
 #include "base/io/timer.h"
 #include "call/controller/controller_context.h"
 #include "media/policy/delivery_decision.h"
+#include "media/policy/placement.h"
 #include "pipeline/encoding/rendition_messages.h"
 
 namespace ronde {
@@ -47,6 +48,8 @@ class RenditionSupervisor {
  private:
   void Advance();
   void PlaceRendition();
+  // The best first. Nodes of release 0.2.0 are last if they could discard the recording's buffer.
+  std::vector<NodeId> RankCandidates(std::span<const PlacementNode> nodes) const;
   bool IsYieldingFreeSlots() const;
   void TryNextCandidate();
   void SendRequest(NodeId node_id);

@@ -4,12 +4,12 @@
 
 #include <ranges>
 
-#include "base/record_format.h"
 #include "call/controller/settings_cache.h"
 #include "call/controller/settings_files.h"
 #include "cluster/membership/known_node.h"
 #include "cluster/membership/membership_keys.h"
 #include "cluster/membership/rendezvous_hash.h"
+#include "cluster/membership/restore_time.h"
 
 namespace ronde {
 namespace {
@@ -20,13 +20,6 @@ constexpr TimeDelta kRestoreDuration = 10s;
 constexpr TimeDelta kCollectionTimeout = 1s;
 constexpr TimeDelta kRequestTimeout = 250ms;
 constexpr TimeDelta kRetryDelay = 50ms;
-
-struct RestoreRecord {
-  WallTime start_time;
-
-  RONDE_SERIALIZE(start_time)
-};
-using RestoreFormat = RecordFormat<RestoreRecord, 1>;
 
 struct EarlierCopiesRequest {
   static constexpr MessageType kType{"call.earlier_settings", Lane::kControl};
@@ -58,7 +51,7 @@ SettingsCollector::SettingsCollector(const ControllerContext& context, MetadataS
 
 Task<bool> SettingsCollector::LoadRestoreState() {
   Scheduler& scheduler = context_.scheduler;
-  const std::string key = fmt::format("/ronde/restore-times/{}", cluster_generation_);
+  const std::string key = GetRestoreTimeKey(cluster_generation_);
   MetadataTransaction transaction{.conditions = {{key}},
                                   .writes = {{key, RestoreFormat::Encode({scheduler.GetWallTime()})}},
                                   .reads = {{key}, {std::string(kKnownNodePrefix), true}}};
@@ -72,7 +65,7 @@ Task<bool> SettingsCollector::LoadRestoreState() {
       continue;
     }
     for (const MetadataEntry& entry : response->reads.at(0)) {
-      const Result<RestoreRecord> record = RestoreFormat::Decode(entry.value, entry.key);
+      const Result<RestoreTime> record = RestoreFormat::Decode(entry.value, entry.key);
       if (!record) continue;
       const TimeDelta elapsed_time = scheduler.GetWallTime() - record->start_time;
       end_time_ = std::min(end_time_, scheduler.GetNow() + kRestoreDuration - elapsed_time);

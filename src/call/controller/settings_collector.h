@@ -8,8 +8,6 @@ namespace ronde {
 
 // In the first seconds after a restore, the metadata store can have outdated settings. This class then
 // fetches the copies that a call's nodes have not written back yet, and serves those of this node.
-//
-//   /ronde/restore-times/<generation>  format version, the time at which the first node started in it
 class SettingsCollector {
  public:
   using Copies = std::vector<CallSettings>;

@@ -62,7 +62,7 @@ void Compositor::HandleTick() {
 void Compositor::SetContent(const StartRenditionRequest& request) {
   is_recording_ = request.overlay.is_recording;
   has_recording_fault_ = request.overlay.has_recording_fault;
-  recording_audio_.SetLocations(request.audio_locations);
+  recording_audio_.SetLocations(request.call_id, request.audio_locations);
   const std::vector<Rectangle> cells =
       ComputeTileCells(request.layout, request.tiles, format_, request.overlay.name_tiles.size());
   const auto get_name = [&](ParticipantId participant_id) {

@@ -23,6 +23,9 @@ class Compositor : public PictureProducer {
   bool HasAllInputs() const override;
   std::map<SourceId, FramePosition> GetTilePositions() const override;
   std::optional<AudioProgress> ReleaseAudio() override { return recording_audio_.ReleaseSpeakers(); }
+  void HandleAudioOffer(const OfferStalledAudioMessage& offer) override {
+    recording_audio_.HandleOffer(offer);
+  }
   void ContinueAfter(const ProducerProgress& progress) override;
   // See HideFrozenTileMessage.
   void HideFrozenTile(SourceId source, TimeDelta capture_time);

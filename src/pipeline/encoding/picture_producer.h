@@ -1,6 +1,7 @@
 #pragma once
 
 #include "pipeline/encoding/rendition_messages.h"
+#include "pipeline/encoding/stalled_audio_messages.h"
 
 namespace ronde {
 
@@ -18,6 +19,7 @@ class PictureProducer {
   virtual std::map<SourceId, FramePosition> GetTilePositions() const { return {}; }
   // Writes all audio that has arrived to the recording, before a handover.
   virtual std::optional<AudioProgress> ReleaseAudio() { return std::nullopt; }
+  virtual void HandleAudioOffer(const OfferStalledAudioMessage&) {}
   // Continues the stream of a predecessor.
   virtual void ContinueAfter(const ProducerProgress& progress) = 0;
 };

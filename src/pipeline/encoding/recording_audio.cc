@@ -1,5 +1,7 @@
 #include "pipeline/encoding/recording_audio.h"
 
+#include "pipeline/encoding/ownership_record.h"
+
 namespace ronde {
 namespace {
 
@@ -52,7 +54,8 @@ RecordingAudio::RecordingAudio(const RenditionEnvironment& environment, Messenge
       local_subscriptions_(environment.router, std::bind_front(&RecordingAudio::AddPacket, this, true)),
       remote_subscriptions_(environment.router, std::bind_front(&RecordingAudio::AddPacket, this, false)) {}
 
-void RecordingAudio::SetLocations(std::span<const StreamLocation> locations) {
+void RecordingAudio::SetLocations(const CallId& call_id, std::span<const StreamLocation> locations) {
+  call_id_ = call_id;
   std::vector<StreamLocation> local_locations;
   std::vector<StreamLocation> remote_locations;
   for (const StreamLocation& location : locations)
@@ -61,6 +64,12 @@ void RecordingAudio::SetLocations(std::span<const StreamLocation> locations) {
   local_subscriptions_.SetLocations(local_locations);
   remote_subscriptions_.SetLocations(remote_locations);
   locations_.assign(locations.begin(), locations.end());
+}
+
+void RecordingAudio::HandleOffer(const OfferStalledAudioMessage& offer) {
+  if (stalled_audio_client_ && offer.recording_id == output_.GetRecordingId() &&
+      std::ranges::count(locations_, offer.location.stream_id, &StreamLocation::stream_id) == 0)
+    stalled_audio_client_->AddFormerOrigin(offer.location);
 }
 
 void RecordingAudio::ContinueAfter(const std::optional<AudioProgress>& progress) {
@@ -87,6 +96,7 @@ void RecordingAudio::ReportProgress() {
   if (!stalled_audio_client_) {
     stalled_audio_client_.emplace(scheduler_, messenger_, *output_.GetRecordingId(),
                                   output_.GetLocation().epoch,
+                                  RenditionId{call_id_, output_.GetKey()}.GetOwnershipKey(),
                                   std::bind_front(&RecordingAudio::WriteMissedPacket, this));
     // The subscriptions attach first, so that no packet falls between them and the response.
     next_report_time_ = now + kBurstTimeout;

@@ -18,7 +18,8 @@ class RecordingAudio {
   RecordingAudio(const RenditionEnvironment& environment, Messenger& messenger, RenditionOutput& output,
                  const TimeDelta& clock_offset);
 
-  void SetLocations(std::span<const StreamLocation> locations);
+  void SetLocations(const CallId& call_id, std::span<const StreamLocation> locations);
+  void HandleOffer(const OfferStalledAudioMessage& offer);
   Timestamp GetLastInputTime() const { return last_input_time_; }
 
   // Drops the packets that a predecessor has written: without `progress`, all so far. Precedes
@@ -100,6 +101,7 @@ class RecordingAudio {
   Registration listener_;
   AudioSubscriptions local_subscriptions_;
   AudioSubscriptions remote_subscriptions_;
+  CallId call_id_;
   std::vector<StreamLocation> locations_;
   // From a recording's first frame to its end.
   std::optional<StalledAudioClient> stalled_audio_client_;

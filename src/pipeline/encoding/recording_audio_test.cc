@@ -276,6 +276,30 @@ TEST_F(RecordingAudioTest, KeepsStalledSpeechOfSpeakerWhoLeavesBetweenTwoWriters
   InterruptWriter(600ms);
   request.audio_locations.clear();
   RunFor(1s);
+  ExpectEachPacketOnceAndOnTime();
+  RunFor(1s);
+  InterruptWriter(600ms);
+  RunFor(3s);
+  ExpectEachPacketOnceAndOnTime();
+}
+
+TEST_F(RecordingAudioTest, NextRecordingHasNoStalledSpeechOfSpeakerWhoHasLeft) {
+  ScheduleSpeech(1s, 5s, 20ms, 5s);
+  RunFor(4200ms);
+  InterruptWriter(600ms);
+  request.recording_id = "call-2";
+  request.audio_locations.clear();
+  RunFor(3s);
+  EXPECT_THAT(cluster.recordings.at(1).audio, testing::IsEmpty());
+}
+
+TEST_F(RecordingAudioTest, KeepsStalledSpeechOfEdgeThatFailsBetweenTwoWriters) {
+  ScheduleSpeech(1s, 5s, 20ms, 5s);
+  RunFor(4200ms);
+  InterruptWriter(600ms);
+  cluster.nodes.RevokeNode(1);
+  request.audio_locations.clear();
+  RunFor(3s);
   ExpectKnownIssue("AUDIO-4", !cluster.recordings.at(1).audio.empty());
 }
 

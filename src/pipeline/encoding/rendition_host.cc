@@ -67,7 +67,7 @@ RenditionHost::RenditionHost(RenditionEnvironment environment, Messenger& messen
                           [this](const RenditionId& id) { return renditions_.contains(id); }),
       ownership_sweeper_(environment_.scheduler, metadata_store, environment_.membership,
                          environment_.counters),
-      stalled_audio_store_(environment_, messenger),
+      stalled_audio_store_(environment_, messenger, metadata_store),
       idle_timer_(environment_.scheduler, [this] { StopIdleRenditions(); }),
       start_handler_(messenger.RegisterRequestHandler<StartRenditionRequest>(
           std::bind_front(&RenditionHost::HandleStartRequest, this))),
@@ -77,6 +77,13 @@ RenditionHost::RenditionHost(RenditionEnvironment environment, Messenger& messen
           })),
       release_handler_(messenger.RegisterRequestHandler<ReleaseRenditionRequest>(
           std::bind_front(&RenditionHost::ScheduleRelease, this))),
+      audio_offer_handler_(messenger.RegisterHandler<OfferStalledAudioMessage>(
+          [this](const NodeIdentity& sender, const OfferStalledAudioMessage& offer) {
+            if (!CheckSender(sender)) return;
+            for (const auto& [id, rendition] : renditions_) {
+              if (rendition->IsRunning()) rendition->producer->HandleAudioOffer(offer);
+            }
+          })),
       hide_tile_handler_(messenger.RegisterHandler<HideFrozenTileMessage>(
           [this](const NodeIdentity&, const HideFrozenTileMessage& message) { HideFrozenTile(message); })) {
   idle_timer_.StartPeriodic(kIdleCheckInterval);

@@ -80,6 +80,7 @@ class RenditionHost {
   Registration start_handler_;
   Registration stop_handler_;
   Registration release_handler_;
+  Registration audio_offer_handler_;
   Registration hide_tile_handler_;
   CallbackGuard guard_;
 };

@@ -3,11 +3,13 @@
 namespace ronde {
 
 StalledAudioClient::StalledAudioClient(const Scheduler& scheduler, Messenger& messenger,
-                                       std::string recording_id, Epoch writer_epoch, PacketCallback on_packet)
+                                       std::string recording_id, Epoch writer_epoch,
+                                       std::string ownership_key, PacketCallback on_packet)
     : scheduler_(scheduler),
       messenger_(messenger),
       recording_id_(std::move(recording_id)),
       writer_epoch_(writer_epoch),
+      ownership_key_(std::move(ownership_key)),
       on_packet_(std::move(on_packet)) {}
 
 void StalledAudioClient::SendMessages(std::span<const StreamLocation> locations,
@@ -29,19 +31,25 @@ void StalledAudioClient::SendMessages(std::span<const StreamLocation> locations,
   last_send_time_ = now;
 }
 
+void StalledAudioClient::AddFormerOrigin(const StreamLocation& location) {
+  const auto [entry, is_new] = streams_.try_emplace(location.stream_id, Stream{location});
+  if (is_new) ReadPackets(entry->second);
+}
+
 // The ages count from the request, whose transit time is shorter than that of a large response.
 void StalledAudioClient::ReadPackets(Stream& stream) {
   const StreamLocation& location = stream.location;
   ReadState& state = stream.read_state = ReadState::kPending;
-  messenger_.Call(location.origin.id, ReadStalledAudioRequest{location, recording_id_, writer_epoch_},
-                  kControlLaneLifetime,
-                  guard_.Bind([this, &state, request_time = scheduler_.GetNow()](
-                                  Result<std::vector<StalledPacket>> packets) {
-                    state = packets ? ReadState::kRead : ReadState::kUnread;
-                    if (!packets) return;
-                    for (StalledPacket& entry : *packets)
-                      on_packet_(request_time - entry.age, std::make_shared<Frame>(std::move(entry.packet)));
-                  }));
+  messenger_.Call(
+      location.origin.id, ReadStalledAudioRequest{location, recording_id_, writer_epoch_, ownership_key_},
+      kControlLaneLifetime,
+      guard_.Bind(
+          [this, &state, request_time = scheduler_.GetNow()](Result<std::vector<StalledPacket>> packets) {
+            state = packets ? ReadState::kRead : ReadState::kUnread;
+            if (!packets) return;
+            for (StalledPacket& entry : *packets)
+              on_packet_(request_time - entry.age, std::make_shared<Frame>(std::move(entry.packet)));
+          }));
 }
 
 }  // namespace ronde

@@ -12,13 +12,15 @@ class StalledAudioClient {
 
   // `on_packet` gets the stalled packets that no earlier writer has reported.
   StalledAudioClient(const Scheduler& scheduler, Messenger& messenger, std::string recording_id,
-                     Epoch writer_epoch, PacketCallback on_packet);
+                     Epoch writer_epoch, std::string ownership_key, PacketCallback on_packet);
 
   // Reports `positions` to each origin whose packets have been read. With `may_read`, reads the others'.
   // An origin that has left `locations` is included until a report has discarded all its earlier packets,
   // because the writer still saves its backlog.
   void SendMessages(std::span<const StreamLocation> locations, const AudioPositions& positions,
                     bool may_read);
+  // Reads the packets of an origin that was in no `locations`.
+  void AddFormerOrigin(const StreamLocation& location);
 
  private:
   enum class ReadState : uint8_t { kUnread, kPending, kRead };
@@ -35,6 +37,7 @@ class StalledAudioClient {
   Messenger& messenger_;
   const std::string recording_id_;
   const Epoch writer_epoch_;
+  const std::string ownership_key_;
   const PacketCallback on_packet_;
   std::map<StreamId, Stream> streams_;
   Timestamp last_send_time_;

@@ -52,8 +52,20 @@ struct ReadStalledAudioRequest {
   StreamLocation location;
   std::string recording_id;
   Epoch writer_epoch{};
+  // Of the writer's rendition. It names each successor.
+  std::string ownership_key;
 
-  RONDE_SERIALIZE(location, recording_id, writer_epoch)
+  RONDE_SERIALIZE(location, recording_id, writer_epoch, ownership_key)
+};
+
+// From an origin with stalled packets to a successor that has not read them, as after its last speaker left.
+struct OfferStalledAudioMessage {
+  static constexpr MessageType kType{"encoding.offer_stalled_audio", Lane::kControl};
+
+  StreamLocation location;
+  std::string recording_id;
+
+  RONDE_SERIALIZE(location, recording_id)
 };
 
 }  // namespace ronde

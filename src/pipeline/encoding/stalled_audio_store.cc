@@ -1,6 +1,7 @@
 #include "pipeline/encoding/stalled_audio_store.h"
 
 #include "pipeline/audio/jitter_buffer.h"
+#include "pipeline/encoding/ownership_record.h"
 
 namespace ronde {
 namespace {
@@ -9,7 +10,10 @@ namespace {
 constexpr size_t kMaxStreamBytes = 1 << 20;
 // After the last message of a writer. It bounds the failover that the packets outlast.
 constexpr TimeDelta kStreamLifetime = 10min;
-constexpr TimeDelta kExpiryInterval = 1s;
+constexpr TimeDelta kExpiryInterval = 500ms;
+// A stream is offered once it has had no packet and no report for this long, which exceeds a writer's report
+// interval.
+constexpr TimeDelta kOfferDelay = 700ms;
 
 struct Entry {
   Timestamp arrival_time;
@@ -85,7 +89,19 @@ struct StalledAudioStore::Stream {
     });
   }
 
+  bool NeedsOffer(Timestamp now) const {
+    if (now - refresh_time < kOfferDelay || !subscription || ownership_key.empty()) return false;
+    std::vector<StalledPacket> packets;
+    for (const auto& [key, track] : tracks) {
+      if (!track.entries.empty() && now - track.entries.back().arrival_time < kOfferDelay) return false;
+      AppendStalledPackets(track, now, packets);
+    }
+    return !packets.empty();
+  }
+
   std::string recording_id;
+  StreamLocation location;
+  std::string ownership_key;
   // Of the latest writer that has reported.
   Epoch writer_epoch{};
   Timestamp refresh_time;
@@ -94,8 +110,11 @@ struct StalledAudioStore::Stream {
   std::unique_ptr<Subscription> subscription;
 };
 
-StalledAudioStore::StalledAudioStore(const RenditionEnvironment& environment, Messenger& messenger)
+StalledAudioStore::StalledAudioStore(const RenditionEnvironment& environment, Messenger& messenger,
+                                     MetadataStore& metadata_store)
     : environment_(environment),
+      messenger_(messenger),
+      metadata_store_(metadata_store),
       expiry_timer_(environment.scheduler, [this] { ExpireStreams(); }),
       report_handler_(messenger.RegisterHandler<RecordedAudioMessage>(
           [this](const NodeIdentity& sender, const RecordedAudioMessage& message) {
@@ -106,7 +125,8 @@ StalledAudioStore::StalledAudioStore(const RenditionEnvironment& environment, Me
           })),
       read_handler_(messenger.RegisterRequestHandler<ReadStalledAudioRequest>(
           [this](const NodeIdentity&, const ReadStalledAudioRequest& request, const auto& responder) {
-            const Stream& stream = RefreshStream(request.location, request.recording_id);
+            Stream& stream = RefreshStream(request.location, request.recording_id);
+            stream.ownership_key = request.ownership_key;
             std::vector<StalledPacket> packets;
             if (request.writer_epoch > stream.writer_epoch) {
               for (const auto& [key, track] : stream.tracks)
@@ -124,6 +144,7 @@ StalledAudioStore::Stream& StalledAudioStore::RefreshStream(const StreamLocation
   if (!stream || stream->recording_id != recording_id)
     stream = std::make_unique<Stream>(Stream{.recording_id = recording_id});
   stream->refresh_time = environment_.scheduler.GetNow();
+  stream->location = location;
   if (stream->subscription) return *stream;
   stream->subscription =
       environment_.router.Subscribe(location, {[this, &stream = *stream](const FramePointer& packet) {
@@ -137,10 +158,24 @@ void StalledAudioStore::ExpireStreams() {
   const Timestamp now = environment_.scheduler.GetNow();
   for (const auto& [stream_id, stream] : streams_) {
     if (now - stream->refresh_time > kAudioCollectionDuration) stream->subscription.reset();
+    if (stream->NeedsOffer(now)) OfferPackets(*stream);
   }
   std::erase_if(streams_,
                 [&](const auto& entry) { return now - entry.second->refresh_time > kStreamLifetime; });
   if (streams_.empty()) expiry_timer_.Stop();
+}
+
+void StalledAudioStore::OfferPackets(const Stream& stream) {
+  metadata_store_.ExecuteTransaction(
+      {.reads = {{.key = stream.ownership_key}}},
+      guard_.Bind([this, offer = OfferStalledAudioMessage{stream.location, stream.recording_id},
+                   writer_epoch = stream.writer_epoch](const Result<MetadataResponse>& response) {
+        if (!response) return;
+        for (const MetadataEntry& entry : response->reads.at(0)) {
+          const Result<Ownership> ownership = DecodeOwnership(entry);
+          if (ownership && ownership->epoch > writer_epoch) messenger_.Send(ownership->owner.id, offer);
+        }
+      }));
 }
 
 }  // namespace ronde

@@ -203,6 +203,13 @@ struct QueryFilesRequest {
   RONDE_SERIALIZE(recording_id)
 };
 
+// The response is true once the node has compared each recording that its disk had at its start with the
+// catalog. Release 0.2.0 has no handler.
+struct QueryMergeRequest {
+  static constexpr MessageType kType{"recording.query_merge", Lane::kControl};
+  using Response = bool;
+};
+
 // Asks a replica to compare a recording's copies with its metadata.
 struct CheckRecordingMessage {
   static constexpr MessageType kType{"recording.check_recording", Lane::kControl};

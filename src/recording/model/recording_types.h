@@ -73,9 +73,11 @@ struct UploadedCopy {
   uint64_t lost_segment_count = 0;
   TimeDelta duration{};
   TimeDelta lost_duration{};  // Of the gaps other than kNoVideo.
+  // Release 0.2.0 neither sets nor keeps it, so `ObjectIndex::includes_late_audio` decides if it is false.
+  bool includes_late_audio = false;
 
   RONDE_SERIALIZE(attempt, time, location, byte_count, sha256, segment_count, lost_segment_count, duration,
-                  lost_duration)
+                  lost_duration, includes_late_audio)
 };
 
 struct RecordingSummary {
@@ -141,7 +143,7 @@ struct RecordingPage {
   std::vector<RecordingSummary> recordings;
   // Set if more recordings may follow: the `start_after` of the next page.
   std::optional<RecordingId> next_start_after;
-  // False if the examined keys include a record that this release cannot decode.
+  // False if the examined keys include a record that this release cannot decode, and see `IsCatalogComplete`.
   bool is_complete = true;
 };
 

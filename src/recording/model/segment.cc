@@ -6,13 +6,12 @@
 
 #include "base/fixed_layout.h"
 #include "base/hash.h"
-#include "media/model/audio_packet.h"
 
 namespace ronde {
 namespace {
 
 constexpr uint8_t kFormatVersion = 1;
-// A segment with earlier audio is padded with zeros to a multiple of this size. A replica of 0.2.0 preserves
+// A segment with late audio is padded with zeros to a multiple of this size. A replica of 0.2.0 preserves
 // that marker, and would drop a new field of SegmentInfo.
 constexpr size_t kEarlierAudioAlignment = 4096;
 
@@ -38,10 +37,7 @@ void SegmentTrack::AddSample(CaptureTime time, ByteView payload, bool is_keyfram
 
 Segment EncodeSegment(std::span<const FramePointer> frames, CaptureTime end_time, SegmentAudio audio) {
   RONDE_CHECK(!frames.empty() && frames.front()->is_keyframe);
-  // The audio of a predecessor's last segment can end up to one packet after this one's start.
-  const bool has_earlier_audio = std::ranges::any_of(audio.late_tracks, [&](const SegmentTrack& track) {
-    return track.samples.front().time < frames.front()->position.capture_time + kAudioPacketDuration;
-  });
+  const bool has_late_audio = !audio.late_tracks.empty();
   SegmentBody body;
   body.tracks.resize(1);
   std::ranges::move(audio.late_tracks, std::back_inserter(body.tracks));
@@ -53,7 +49,7 @@ Segment EncodeSegment(std::span<const FramePointer> frames, CaptureTime end_time
   for (const FramePointer& frame : frames)
     video.AddSample(frame->position.capture_time, frame->payload, frame->is_keyframe);
   Bytes data = SegmentLayout::Serialize(body);
-  if (has_earlier_audio)
+  if (has_late_audio)
     data.resize((data.size() + kEarlierAudioAlignment - 1) / kEarlierAudioAlignment * kEarlierAudioAlignment);
   const SegmentInfo info{.size = static_cast<uint32_t>(data.size()),
                          .start_time = video.samples.front().time,

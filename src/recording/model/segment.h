@@ -23,7 +23,7 @@ struct SegmentInfo {
   // With `is_from_predecessor`, the number of ledgers between that writer's and this one.
   uint8_t skipped_ledger_count = 0;
 
-  // True if it has late audio that belongs to earlier segments, and for one other segment in 4,096.
+  // True if it has late audio, which can belong to earlier segments, and for one other segment in 4,096.
   bool MayHaveEarlierAudio() const;
   bool operator==(const SegmentInfo&) const = default;
   RONDE_SERIALIZE(index, file_offset, size, start_time, end_time, frame_count, follows_dropped_frames,

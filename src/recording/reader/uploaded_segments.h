@@ -33,10 +33,12 @@ struct ObjectIndex {
   static constexpr size_t kMaxEncodedSize = 128 << 20;
 
   std::map<uint64_t, Entry> entries;  // By the index in the recording.
+  // The late tracks are mixed into the audio of the MP4 file. Release 0.2.0 omits them.
+  bool includes_late_audio = false;
 
   Bytes Encode() const;
   static Result<ObjectIndex> Decode(ByteView bytes, std::string_view key);
-  RONDE_SERIALIZE(entries)
+  RONDE_SERIALIZE(entries, includes_late_audio)
 };
 
 // Reads the segments of recordings whose replicas were dropped. Each `record` has an uploaded copy.

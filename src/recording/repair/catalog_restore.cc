@@ -3,9 +3,12 @@
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
+#include "cluster/membership/known_node.h"
+#include "cluster/membership/restore_time.h"
 #include "recording/catalog/purge_time.h"
 #include "recording/model/record_merge.h"
 #include "recording/repair/record_copies.h"
+#include "recording/repair/replica_client.h"
 
 namespace ronde {
 namespace {
@@ -226,6 +229,39 @@ Task<Result<StoredRecording>> UpdateConfirmedRecording(RecordingContext& context
   stored = co_await ConfirmGeneration(context, *stored);
   if (!stored) co_return stored;
   co_return co_await context.catalog.UpdateRecording(recording_id, mutation);
+}
+
+Task<bool> IsCatalogComplete(RecordingContext& context) {
+  if (!MayFollowRestore(context, kConfirmationTimeout)) co_return true;
+  MetadataTransaction transaction;
+  transaction.reads = {{GetRestoreTimeKey(context.GetClusterGeneration())},
+                       {std::string(kKnownNodePrefix), true}};
+  const Result<MetadataResponse> response = co_await context.catalog.ExecuteTransaction(transaction);
+  if (!response) co_return false;
+  TimeDelta restore_age = context.scheduler.GetNow() - context.start_time;
+  for (const MetadataEntry& entry : response->reads.at(0)) {
+    if (const Result<RestoreTime> record = RestoreFormat::Decode(entry.value, entry.key))
+      restore_age = std::max(restore_age, context.scheduler.GetWallTime() - record->start_time);
+  }
+  if (restore_age < kRegistrationTimeout) co_return false;
+  if (restore_age >= kConfirmationTimeout) co_return true;
+
+  std::set<NodeId> absent_nodes;
+  for (const MetadataEntry& entry : response->reads.at(1)) {
+    const Result<KnownNode> node = DecodeKnownNode(entry);
+    if (node && node->exit != NodeExit::kDecommissioned) absent_nodes.insert(node->record.identity.id);
+  }
+  std::vector<std::pair<NodeId, Task<Result<bool>>>> calls;
+  for (const NodeId node_id : ListLiveNodeIds(context)) {
+    absent_nodes.insert(node_id);
+    calls.emplace_back(node_id, context.CallNode(node_id, QueryMergeRequest(), kStoreTimeout));
+  }
+  for (const auto& call : calls) {
+    const Result<bool> is_merged = co_await call.second;
+    if (is_merged && !*is_merged) co_return false;
+    if (is_merged) absent_nodes.erase(call.first);
+  }
+  co_return absent_nodes.size() < kReplicaCount;
 }
 
 Task<Status> ConfirmBeforeRead(RecordingContext& context, RecordingId recording_id) {

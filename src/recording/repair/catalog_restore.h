@@ -43,6 +43,10 @@ bool MayAwaitRegistrations(const RecordingContext& context);
 Task<Result<StoredRecording>> UpdateConfirmedRecording(RecordingContext& context, RecordingId recording_id,
                                                        RecordingCatalog::Mutation mutation);
 
+// False while a disk may have a recording, or a change of one, that a recent restore has removed from the
+// catalog.
+Task<bool> IsCatalogComplete(RecordingContext& context);
+
 // Precedes a client's read. It fails if a restore may have removed the recording from the catalog, or
 // segments whose absence no gap marks.
 Task<Status> ConfirmBeforeRead(RecordingContext& context, RecordingId recording_id);

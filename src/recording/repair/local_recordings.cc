@@ -23,6 +23,10 @@ LocalRecordings::LocalRecordings(RepairContext& context, LedgerFiles& ledger_fil
       store_(store),
       on_record_(std::move(on_record)),
       copy_repair_(context_, record_files),
+      merge_handler_(context_.messenger.RegisterRequestHandler<QueryMergeRequest>(
+          [this](const MessageSender&, const QueryMergeRequest&, const auto& responder) {
+            responder(has_listed_disk_ && has_listed_copies_ && unmerged_ids_.empty());
+          })),
       files_handler_(context_.messenger.RegisterRequestHandler<QueryFilesRequest>(
           [this](const MessageSender&, const QueryFilesRequest& request, const auto& responder) {
             tasks_.AddTask(HasFiles(request.recording_id), responder);
@@ -68,7 +72,11 @@ bool LocalRecordings::AddLedger(const LedgerId& ledger_id, const std::vector<Nod
 Task<Status> LocalRecordings::LoadLedgers() {
   const Result<std::map<LedgerId, uint32_t>> ledgers = co_await ledger_files_.ListLedgers();
   if (!ledgers) co_return ledgers.GetError();
-  for (const auto& ledger : *ledgers) AddLedger(ledger.first, {});
+  for (const auto& ledger : *ledgers) {
+    AddLedger(ledger.first, {});
+    if (!has_listed_disk_ && context_.GetClusterGeneration() > 0)
+      unmerged_ids_.insert(ledger.first.recording_id);
+  }
   has_listed_disk_ = true;
   co_return kOk;
 }
@@ -98,12 +106,14 @@ Task<Result<std::vector<RecordCopy>>> LocalRecordings::SweepRecordCopies() {
   for (RecordCopy& copy : *copies) {
     copy_repair_.HandleRecord(copy.recording_id, copy.record);
     if (copy.cluster_generation != context_.GetClusterGeneration()) {
+      unmerged_ids_.insert(copy.recording_id);
       outdated_copies.push_back(std::move(copy));
     } else if (context_.scheduler.GetWallTime() - copy.write_time >= kMaxBackupAge) {
       spdlog::info("event=recording_record_copy_removed recording_id={} reason=expired", copy.recording_id);
       std::ignore = co_await record_files_.RemoveCopy(copy.recording_id);
     }
   }
+  has_listed_copies_ = true;
   co_return outdated_copies;
 }
 
@@ -132,6 +142,7 @@ Task<Result<ReconciledRecording>> LocalRecordings::ReconcileRecording(RecordingI
                                                                       Result<StoredRecording> stored) {
   const LocalFiles files{record_files_, ledger_files_, recording_id, ListLedgers(recording_id)};
   Result<ReconciledRecording> recording = co_await ReconcileWithLocalFiles(context_, files, stored);
+  if (recording || recording.GetError().code == ErrorCode::kNotFound) unmerged_ids_.erase(recording_id);
   if (!recording) co_return recording;
   if (const auto entry = entries_.find(recording_id); entry != entries_.end())
     entry->second.is_reconciled = recording->unlisted_ledgers.empty();

@@ -70,6 +70,10 @@ class LocalRecordings {
   RecordCopyRepair copy_repair_;
   std::map<RecordingId, Entry> entries_;
   bool has_listed_disk_ = false;
+  bool has_listed_copies_ = false;
+  // Their files may predate a restore, and have not been compared with the catalog.
+  std::set<RecordingId> unmerged_ids_;
+  Registration merge_handler_;
   Registration files_handler_;
   Registration copy_handler_;
   TaskSet tasks_;

@@ -40,48 +40,96 @@ TEST(MixedReleaseTest, DrainDuringStorageFaultKeepsBuffer) {
   ExpectKnownIssue("UPGRADE-1", CountFrames(timeline) >= 598);
 }
 
-// Replaces the first attempt's MP4 file by one without the late audio of later segments, and updates its
-// index.
-void RemoveLateAudioFromUpload(RecordingCluster& cluster, const RecordingId& id, const ObjectKeys& keys) {
-  Bytes video = CreateInitializationSegment();
-  ObjectIndex index;
-  for (PlaylistEntry& entry : CreatePlaylist(cluster.GetTimeline(0, id), PlaylistKind::kSnapshot).entries) {
-    const uint64_t segment_index = entry.segment_index.value();
-    const Segment segment =
-        *cluster.CallService<Segment>(0, &RecordingService::ReadStoredSegment, id, segment_index);
-    entry.late_audio_sources.clear();
-    Bytes data = *CreateMediaSegment(entry, {{segment_index, segment}});
-    ASSERT_TRUE(AppendRestorationBox(segment, data));
-    index.entries[segment_index] = {segment.info, video.size(), static_cast<uint32_t>(data.size())};
-    AppendBytes(video, data);
+// An uploaded recording with one late packet.
+class MixedReleaseUploadTest : public testing::Test {
+ protected:
+  void UploadRecording(std::optional<TimeDelta> packet_age) {
+    RecordingSink& sink = cluster.StartEncoder(0, id).GetSink();
+    world.RunFor(5s);
+    const Bytes packet =
+        CreateAudioEncoder(Codec::kOpus, 48'000)->EncodePacket(GenerateTone(400, 10, 48'000));
+    if (packet_age) {
+      sink.WriteLateAudio(CaptureTime(cluster.GetNode(0).host.GetWallTime().time_since_epoch()) - *packet_age,
+                          std::make_shared<Frame>(Frame{.payload = packet}));
+    }
+    cluster.StopRecording(0, id);
+    world.RunFor(5s);
+    expected_video = objects.at(keys.video);
   }
-  cluster.GetBucket().objects.at(keys.video) = video;
-  cluster.GetBucket().objects.at(keys.index) = index.Encode();
+  // Replaces the first attempt's objects by those of release 0.2.0, which plays no late track.
+  void RemoveLateAudioFromUpload() {
+    Bytes video = CreateInitializationSegment();
+    ObjectIndex index;
+    for (PlaylistEntry& entry : CreatePlaylist(cluster.GetTimeline(0, id), PlaylistKind::kSnapshot).entries) {
+      const uint64_t segment_index = entry.segment_index.value();
+      const Segment segment =
+          *cluster.CallService<Segment>(0, &RecordingService::ReadStoredSegment, id, segment_index);
+      entry.late_audio_sources.clear();
+      Bytes data = *CreateMediaSegment(entry, {{segment_index, segment}});
+      ASSERT_TRUE(AppendRestorationBox(segment, data));
+      index.entries[segment_index] = {segment.info, video.size(), static_cast<uint32_t>(data.size())};
+      AppendBytes(video, data);
+    }
+    objects.at(keys.video) = video;
+    objects.at(keys.index) = index.Encode();
+    RewriteRecord();
+  }
+  void RewriteRecord() {
+    cluster.EditRecord(id, [](RecordingRecord& record) { record.upload->copy->includes_late_audio = false; });
+  }
+  void UpgradeNodes() {
+    for (size_t index = 0; index < cluster.GetNodeCount(); ++index) cluster.RestartNode(index);
+    world.RunFor(200s);
+  }
+  bool HasExpectedVideo() const {
+    return std::ranges::any_of(objects, [&](const auto& object) { return object.second == expected_video; });
+  }
+
+  RecordingCluster cluster{3, 1, {}, UploadConfig()};
+  simulation::SimulatedWorld& world = cluster.GetWorld();
+  std::map<std::string, Bytes>& objects = cluster.GetBucket().objects;
+  const RecordingId id = cluster.StartRecording(0);
+  const ObjectKeys keys{id, UploadState(), 1};
+  Bytes expected_video;
+};
+
+TEST_F(MixedReleaseUploadTest, HasLateAudioAfterUpgrade) {
+  UploadRecording(2s);
+  RemoveLateAudioFromUpload();
+  ASSERT_FALSE(HasExpectedVideo());
+  UpgradeNodes();
+  EXPECT_TRUE(HasExpectedVideo());
+  EXPECT_EQ(cluster.GetCounter("recording_uploads"), 2);
 }
 
-TEST(MixedReleaseTest, UploadHasLateAudioAfterUpgrade) {
-  RecordingCluster cluster(3, 1, {}, UploadConfig());
-  simulation::SimulatedWorld& world = cluster.GetWorld();
-  const RecordingId id = cluster.StartRecording(0);
-  RecordingSink& sink = cluster.StartEncoder(0, id).GetSink();
-  world.RunFor(5s);
-  const Bytes packet = CreateAudioEncoder(Codec::kOpus, 48'000)->EncodePacket(GenerateTone(400, 10, 48'000));
-  sink.WriteLateAudio(CaptureTime(cluster.GetNode(0).host.GetWallTime().time_since_epoch()) - 2s,
-                      std::make_shared<Frame>(Frame{.payload = packet}));
-  cluster.StopRecording(0, id);
-  world.RunFor(5s);
-  const std::map<std::string, Bytes>& objects = cluster.GetBucket().objects;
-  const ObjectKeys keys(id, UploadState(), 1);
-  const Bytes expected_video = objects.at(keys.video);
-  RemoveLateAudioFromUpload(cluster, id, keys);
-  ASSERT_FALSE(objects.at(keys.video) == expected_video);
-  for (size_t index = 0; index < cluster.GetNodeCount(); ++index) cluster.RestartNode(index);
-  world.RunFor(200s);
-  ExpectKnownIssue("UPGRADE-2", std::ranges::any_of(objects, [&](const auto& object) {
-                     return object.second == expected_video;
-                   }));
-  // The object still restores each segment, so an export has the late audio even without replicas.
+TEST_F(MixedReleaseUploadTest, IsRepeatedForLateAudioWithinOneSegment) {
+  UploadRecording(500ms);
+  RemoveLateAudioFromUpload();
+  UpgradeNodes();
+  EXPECT_EQ(cluster.GetCounter("recording_uploads"), 2);
+}
+
+TEST_F(MixedReleaseUploadTest, IsNotRepeatedWithoutLateAudio) {
+  UploadRecording(std::nullopt);
+  RemoveLateAudioFromUpload();
+  UpgradeNodes();
+  EXPECT_EQ(cluster.GetCounter("recording_uploads"), 1);
+}
+
+TEST_F(MixedReleaseUploadTest, IsNotRepeatedIfOnlyTheRecordWasRewritten) {
+  UploadRecording(2s);
+  RewriteRecord();
+  UpgradeNodes();
+  EXPECT_EQ(cluster.GetCounter("recording_uploads"), 1);
+}
+
+TEST_F(MixedReleaseUploadTest, HasLateAudioAfterReplicasWereDropped) {
+  UploadRecording(2s);
+  RemoveLateAudioFromUpload();
   cluster.EditRecord(id, &RecordingRecord::DropReplicas);
+  UpgradeNodes();
+  ExpectKnownIssue("UPGRADE-2", HasExpectedVideo());
+  // The object still restores each segment, so an export has the late audio.
   cluster.ExpectValidTimeline(0, cluster.GetTimeline(0, id));
 }
 

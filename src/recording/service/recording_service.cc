@@ -98,6 +98,13 @@ struct RecordingService::Components {
     co_return co_await create_task();
   }
 
+  Task<Result<RecordingPage>> ConfirmAndList(RecordingQuery query) {
+    const bool is_catalog_complete = co_await IsCatalogComplete(context);
+    Result<RecordingPage> page = co_await ronde::ListRecordings(context, query);
+    if (page) page->is_complete &= is_catalog_complete;
+    co_return page;
+  }
+
   RecordingObserver observer;
   RecordingContext context;
   RepairContext repair_context;
@@ -247,8 +254,7 @@ void RecordingService::EvacuateSegments(Callback<std::monostate> callback) {
 size_t RecordingService::GetUnevacuatedCount() const { return components_->unevacuated_count; }
 
 void RecordingService::ListRecordings(RecordingQuery query, Callback<RecordingPage> callback) {
-  components_->tasks.AddTask(ronde::ListRecordings(components_->context, std::move(query)),
-                             std::move(callback));
+  components_->tasks.AddTask(components_->ConfirmAndList(std::move(query)), std::move(callback));
 }
 
 void RecordingService::CheckExistence(const RecordingId& recording_id, Callback<std::monostate> callback) {

@@ -1,3 +1,5 @@
+#include "cluster/membership/known_node.h"
+#include "cluster/membership/restore_time.h"
 #include "recording/service/recording_test_support.h"
 #include "recording/store/ledger_files.h"
 
@@ -100,6 +102,56 @@ TEST_F(RestoreTest, LateNodesKeepRecordingThatIsOlderThanAnExpiredTombstone) {
   world.RunFor(10s);
   ExpectRecordingKept(kept);
   ExpectDeleted(deleted_id);
+}
+
+class RestoredListingTest : public RestoreTest {
+ protected:
+  RecordingPage ListRecordings() {
+    return *CallService<RecordingPage>(&RecordingService::ListRecordings, RecordingQuery());
+  }
+  RecordingPage WaitForCompleteListing() {
+    RecordingPage page = ListRecordings();
+    for (int attempt_count = 0; !page.is_complete && attempt_count < 600; ++attempt_count) {
+      world.RunFor(100ms);
+      page = ListRecordings();
+    }
+    EXPECT_TRUE(page.is_complete);
+    return page;
+  }
+};
+
+TEST_F(RestoredListingTest, IsIncompleteUntilLaterStartsAndDeletionsAreMerged) {
+  const RecordingId deleted_id = CreateStoppedRecording().summary.id;
+  backup = cluster.SaveBackup();
+  DeleteRecording(deleted_id);
+  const RecordingId kept_id = CreateStoppedRecording().summary.id;
+  cluster.RestoreBackup(backup);
+  EXPECT_THAT(WaitForCompleteListing().recordings,
+              testing::ElementsAre(testing::Field(&RecordingSummary::id, kept_id)));
+}
+
+TEST_F(RestoredListingTest, IsIncompleteUntilLateNodesHaveMergedTheirDisks) {
+  CreateStoppedRecording();
+  const std::vector<size_t> replicas = ListUsedNodes();
+  for (const size_t index : replicas) {
+    const MetadataWrite write = MakeKnownNodeWrite({cluster.GetNode(index).record});
+    backup.push_back({write.key, *write.value});
+    cluster.KillNode(index);
+  }
+  cluster.RestoreBackup(backup);
+  world.RunFor(60s);
+  EXPECT_FALSE(ListRecordings().is_complete);
+  cluster.RestartNode(replicas.front());
+  EXPECT_THAT(WaitForCompleteListing().recordings, testing::SizeIs(1));
+}
+
+TEST_F(RestoredListingTest, IsCompleteOnNodeThatRestartsLongAfterTheRestore) {
+  CreateStoppedRecording();
+  backup.push_back({GetRestoreTimeKey(1), RestoreFormat::Encode({cluster.GetNode(0).host.GetWallTime()})});
+  cluster.RestoreBackup(backup);
+  world.RunFor(10min);
+  cluster.RestartNode(0);
+  EXPECT_TRUE(ListRecordings().is_complete);
 }
 
 TEST_F(RestoreTest, ContinuesRecordingThatWaitedAtTheBackupInNewLedger) {

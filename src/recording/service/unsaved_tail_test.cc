@@ -217,6 +217,27 @@ TEST_F(WriterBufferTest, SavesOnlyTheQueuedAudioThatWasNotMixedBeforeTheCrash) {
   EXPECT_NEAR(StopAndCountLatePackets(), 100, 3);
 }
 
+TEST_F(WriterBufferTest, SavesQueuedAudioOnceIfTheWriterIsKilledAfterItsFlush) {
+  cluster.StopEncoders(writer);
+  RecordingSink& sink = cluster.StartEncoder(writer, id).GetSink();
+  world.RunFor(3s);
+  SetStorageFault(true);
+  world.RunFor(8100ms);
+  const auto packet = std::make_shared<Frame>(Frame{.payload = {1}});
+  for (int index = 0; index < 150; ++index)
+    sink.ReplicateQueuedAudio(GetCaptureTime() + index * kAudioPacketDuration, *packet);
+  world.RunFor(50 * kAudioPacketDuration);
+  for (int index = -100; index < 0; ++index)
+    sink.WriteLateAudio(GetCaptureTime() + index * kAudioPacketDuration, packet);
+  cluster.StopEncoders(writer);
+  world.RunFor(1s);
+  cluster.KillNode(writer);
+  SetStorageFault(false);
+  cluster.StartEncoder(spare, id);
+  world.RunFor(5s);
+  EXPECT_EQ(StopAndCountLatePackets(), 100);
+}
+
 TEST_F(WriterBufferTest, SavesBacklogOfWriterThatIsKilledDuringStorageFault) {
   SetStorageFault(true);
   world.RunFor(30s);

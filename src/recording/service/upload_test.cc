@@ -354,6 +354,19 @@ TEST_F(DelayedDropTest, RepeatsUploadWhenStoreLosesUnsyncedObjects) {
   ExpectOnlyUploadedCopy();
 }
 
+TEST_F(DelayedDropTest, RepeatsUploadWhenStoreLosesManifest) {
+  ASSERT_EQ(bucket.objects.erase("prefix/" + id + "/1/manifest.json"), 1);
+  world.RunFor(200s);
+  ExpectOnlyUploadedCopy();
+}
+
+TEST_F(DelayedDropTest, RepeatsUploadWhenStoreTruncatesManifest) {
+  bucket.objects.at("prefix/" + id + "/1/manifest.json").resize(500);
+  world.RunFor(200s);
+  EXPECT_EQ(cluster.GetCounter("recording_uploads"), 2);
+  ExpectOnlyUploadedCopy();
+}
+
 TEST_F(DelayedDropTest, RepeatedUploadHasItsOwnDelay) {
   bucket.objects.clear();
   ASSERT_TRUE(world.RunUntil([&] { return cluster.GetCounter("recording_uploads") == 2; }, 200s));

@@ -48,4 +48,10 @@ std::string FormatManifest(const RecordingTimeline& timeline, const Playlist& pl
          "\n";
 }
 
+bool IsManifestOfCopy(std::string_view manifest, const UploadedCopy& copy) {
+  // A file system can replace unsynced blocks by zeros.
+  return manifest.find(copy.sha256) != std::string_view::npos && manifest.ends_with("}\n") &&
+         manifest.find('\0') == std::string_view::npos;
+}
+
 }  // namespace ronde

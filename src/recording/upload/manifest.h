@@ -11,4 +11,7 @@ std::string FormatManifest(const RecordingTimeline& timeline, const Playlist& pl
                            const UploadedCopy& copy, const ObjectIndex& index,
                            const std::map<uint64_t, std::string>& digests);
 
+// Returns false if `manifest` is incomplete, or describes another MP4 file.
+bool IsManifestOfCopy(std::string_view manifest, const UploadedCopy& copy);
+
 }  // namespace ronde

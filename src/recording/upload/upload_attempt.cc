@@ -16,6 +16,8 @@ namespace {
 constexpr size_t kPartSize = 8 << 20;
 // Parts grow by kPartSize after each this many, so that ObjectStore::kMaxPartCount of them hold 460 GB.
 constexpr size_t kPartsPerSize = 1000;
+// A month of video.
+constexpr size_t kMaxManifestSize = 512 << 20;
 constexpr TimeDelta kMaxBurst = 20ms;
 // Of one request, so that a brief fault of the store does not restart a long upload.
 constexpr int kMaxAttemptCount = 4;
@@ -26,7 +28,7 @@ struct VideoFile {
   Bytes part;  // Not yet uploaded.
   uint64_t size = 0;
   Sha256 hash;
-  ObjectIndex index;
+  ObjectIndex index{.includes_late_audio = true};
   std::map<uint64_t, std::string> digests;
 
   void AppendData(ByteView data) {
@@ -190,7 +192,8 @@ class UploadAttempt {
         .sha256 = file_->hash.Finish(),
         .segment_count = segment_count,
         .lost_segment_count = segment_count - std::min<uint64_t>(segment_count, timeline.segments.size()),
-        .duration = playlist.entries.back().start_time + playlist.entries.back().duration};
+        .duration = playlist.entries.back().start_time + playlist.entries.back().duration,
+        .includes_late_audio = true};
     for (const TimelineGap& gap : timeline.gaps) {
       if (gap.reason != GapReason::kNoVideo) copy.lost_duration += gap.end_time - gap.start_time;
     }
@@ -205,6 +208,24 @@ class UploadAttempt {
   std::vector<Range> parts_;
   std::vector<std::string> entity_tags_;
 };
+
+Task<Result<ObjectIndex>> ReadIndex(UploadContext& context, ObjectKeys keys) {
+  const Result<Bytes> bytes = co_await context.CallStore<Bytes>(&ObjectStore::ReadObject, keys.index,
+                                                                uint64_t{0}, ObjectIndex::kMaxEncodedSize);
+  if (!bytes) co_return bytes.GetError();
+  co_return ObjectIndex::Decode(*bytes, keys.index);
+}
+
+Task<Status> VerifyManifest(UploadContext& context, StoredRecording recording) {
+  const UploadState& upload = *recording.record.upload;
+  const ObjectKeys keys(recording.id, upload, upload.copy->attempt);
+  const Result<Bytes> manifest = co_await context.CallStore<Bytes>(&ObjectStore::ReadObject, keys.manifest,
+                                                                   uint64_t{0}, kMaxManifestSize);
+  if (!manifest && manifest.GetError().code != ErrorCode::kNotFound) co_return manifest.GetError();
+  if (manifest && IsManifestOfCopy(AsText(*manifest), *upload.copy)) co_return kOk;
+  co_return Error{ErrorCode::kDataCorrupted,
+                  fmt::format("{} is missing or incomplete", context.store.GetLocation(keys.manifest))};
+}
 
 }  // namespace
 
@@ -240,16 +261,35 @@ Task<Status> VerifyObjects(UploadContext& context, StoredRecording recording) {
     co_await context.read_pacer.WaitForTurn(context.config.max_rate.GetTransmissionTime(segment->info.size),
                                             kMaxBurst);
   }
-  co_return kOk;
+  co_return co_await VerifyManifest(context, recording);
+}
+
+Task<Result<bool>> LacksLateAudio(UploadContext& context, StoredRecording recording) {
+  const Result<RecordingTimeline> timeline = co_await ReadUploadTimeline(context, recording.id);
+  if (!timeline) co_return timeline.GetError();
+  for (const TimelineSegment& entry : timeline->segments) {
+    if (!entry.has_earlier_audio) continue;
+    const Result<Segment> segment = co_await context.reader.ReadSavedSegment(recording.id, entry.index);
+    if (!segment) co_return segment.GetError();
+    const Result<std::vector<SegmentTrack>> tracks = DecodeTracks(segment->data);
+    if (!tracks) co_return tracks.GetError();
+    const bool has_late_track = tracks->size() > 2;
+    if (!has_late_track) continue;
+    const ObjectKeys keys(recording.id, *recording.record.upload, recording.record.upload->copy->attempt);
+    const Result<ObjectIndex> index = co_await ReadIndex(context, keys);
+    if (index) co_return !index->includes_late_audio;
+    const ErrorCode code = index.GetError().code;
+    if (code != ErrorCode::kNotFound && code != ErrorCode::kDataCorrupted) co_return index.GetError();
+    co_return true;
+  }
+  co_return false;
 }
 
 Task<Result<std::optional<uint64_t>>> CountIndexedSegments(UploadContext& context, ObjectKeys keys) {
-  const Result<Bytes> bytes = co_await context.CallStore<Bytes>(&ObjectStore::ReadObject, keys.index,
-                                                                uint64_t{0}, ObjectIndex::kMaxEncodedSize);
-  if (!bytes && bytes.GetError().code == ErrorCode::kNotFound) co_return std::optional<uint64_t>();
-  if (!bytes) co_return bytes.GetError();
+  const Result<ObjectIndex> index = co_await ReadIndex(context, keys);
+  if (!index && index.GetError().code == ErrorCode::kNotFound) co_return std::optional<uint64_t>();
+  if (!index && index.GetError().code != ErrorCode::kDataCorrupted) co_return index.GetError();
   // The MP4 file of a corrupt index may have any number.
-  const Result<ObjectIndex> index = ObjectIndex::Decode(*bytes, keys.index);
   co_return std::optional<uint64_t>(index ? index->entries.size() : UINT64_MAX);
 }
 

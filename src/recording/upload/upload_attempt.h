@@ -13,8 +13,11 @@ Task<Result<RecordingTimeline>> ReadUploadTimeline(UploadContext& context, Recor
 Task<Result<UploadedCopy>> UploadObjects(UploadContext& context, StoredRecording recording,
                                          std::string upload_id);
 
-// Reads the index and the MP4 file of the uploaded copy, and fails unless they are intact.
+// Reads the objects of the uploaded copy, and fails unless they are intact.
 Task<Status> VerifyObjects(UploadContext& context, StoredRecording recording);
+
+// Returns true if a segment has a late track, unless the uploaded index shows that the MP4 file plays it.
+Task<Result<bool>> LacksLateAudio(UploadContext& context, StoredRecording recording);
 
 // Returns the number of segments in the index of an attempt, or nothing if the store denies having that
 // index.

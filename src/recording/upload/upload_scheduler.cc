@@ -20,6 +20,9 @@ constexpr TimeDelta kTakeoverDelay = 60s;
 constexpr BackoffPolicy kNodeRetryPolicy = {.initial_delay = 500ms, .max_delay = 15s};
 // Lets the other recordings pass one that always fails.
 constexpr BackoffPolicy kJobRetryPolicy = {.initial_delay = 1s, .max_delay = 5min};
+// An upload of release 0.2.0 is checked for this long, at each start of a holder. Storing the outcome would
+// rewrite the record of every earlier recording.
+constexpr TimeDelta kLateAudioCheckDuration = 7 * 24h;
 
 bool CanUpload(const RecordingRecord& record) {
   return !record.deletion_time && record.GetState() == RecordingState::kStopped &&
@@ -41,6 +44,12 @@ bool MayNeedUpload(const RecordingRecord& record) {
   return CanUpload(record) &&
          (HasNewSegments(record) ||
           record.CountSealedSegments() > CountUploadedSegments(record) + record.lost_segment_count);
+}
+
+bool MayLackLateAudio(const RecordingRecord& record, WallTime now) {
+  return CanUpload(record) && record.upload && record.upload->copy &&
+         !record.upload->copy->includes_late_audio &&
+         now - record.upload->copy->time < kLateAudioCheckDuration;
 }
 
 }  // namespace
@@ -118,7 +127,8 @@ size_t UploadScheduler::ComputeRank(const StoredRecording& recording) const {
 void UploadScheduler::HandleRecord(const StoredRecording& recording, bool has_ledgers) {
   if (IsArchivePage(recording.id)) return;
   const RecordingRecord& record = recording.record;
-  const bool has_work = has_ledgers && (MayNeedUpload(record) || NeedsFinish(record));
+  const bool has_work = has_ledgers && (MayNeedUpload(record) || NeedsFinish(record) ||
+                                        MayLackLateAudio(record, recording_context_.scheduler.GetWallTime()));
   auto entry = jobs_.find(recording.id);
   if (entry != jobs_.end() && entry->second.is_running) {
     entry->second.has_new_work = has_work;
@@ -238,6 +248,10 @@ Task<Result<UploadScheduler::Outcome>> UploadScheduler::RunJob(RecordingId recor
 Task<Result<bool>> UploadScheduler::ShouldUpload(StoredRecording recording) {
   const RecordingRecord& record = recording.record;
   if (NeedsRelocation(record)) co_return true;
+  if (MayLackLateAudio(record, recording_context_.scheduler.GetWallTime())) {
+    const Result<bool> lacks_late_audio = co_await LacksLateAudio(context_, recording);
+    if (!lacks_late_audio || *lacks_late_audio) co_return lacks_late_audio;
+  }
   if (!MayNeedUpload(record)) co_return false;
   if (HasNewSegments(record)) co_return true;
   // The upload may have found a loss that repair has not recorded yet.

@@ -141,6 +141,7 @@ std::optional<WallTime> RecordingWriter::GetLastActivityTime() const {
 void RecordingWriter::FinishLedger() {
   if (flush_deadline_) return;
   if (on_finish_) on_finish_();
+  tail_sender_.MarkQueueFlushed();
   if (IsEncoderStalled(kMaxEncoderPause)) assembler_.MarkMissingFrames();
   flush_deadline_ = context_.scheduler.GetNow() + kFlushTimeout;
   if (is_behind_) background_tasks_.AddTask(SendTailUntilClosed());

@@ -77,6 +77,7 @@ TailFrames ReadPage(const TailFrames& frames, const ReadTailRequest& request) {
   for (size_t byte_count = 0; frame != frames.video.end() && byte_count < request.max_byte_count; ++frame)
     byte_count += sizeof(Frame) + page.video.emplace_back(*frame).payload.size();
   const CaptureTime end_time = frame != frames.video.end() ? GetCaptureTime(*frame) : CaptureTime::max();
+  page.is_queue_flushed = frames.is_queue_flushed && frame == frames.video.end();
   std::ranges::copy_if(frames.audio, std::back_inserter(page.audio), [&](const auto& entry) {
     return entry.first >= request.start_time && entry.first < end_time;
   });
@@ -99,6 +100,7 @@ void MergeByTime(std::vector<Element> source, std::vector<Element>& destination,
 
 void MergeFrames(TailFrames source, TailFrames& destination) {
   destination.last_activity_time = std::max(destination.last_activity_time, source.last_activity_time);
+  destination.is_queue_flushed |= source.is_queue_flushed;
   MergeByTime(std::move(source.video), destination.video, GetCaptureTime);
   MergeByTime(std::move(source.audio), destination.audio, &std::pair<CaptureTime, Frame>::first);
   for (const auto list : kPacketLists)
@@ -245,6 +247,10 @@ std::vector<Segment> AssembleTail(TailFrames frames, CaptureTime end_time) {
   // The assembler holds a limited duration of audio, so the tracks are interleaved.
   auto packet = frames.audio.begin();
   auto late_packet = frames.late_audio.begin();
+  const auto add_audio = [&](CaptureTime audio_end_time) {
+    for (; packet != frames.audio.end() && packet->first < audio_end_time; ++packet)
+      assembler.AddAudio(packet->first, std::make_shared<Frame>(std::move(packet->second)));
+  };
   const auto add_late_audio = [&](CaptureTime video_end_time) {
     for (; late_packet != frames.late_audio.end() && late_packet->video_time < video_end_time; ++late_packet)
       std::ignore =
@@ -253,13 +259,16 @@ std::vector<Segment> AssembleTail(TailFrames frames, CaptureTime end_time) {
   for (Frame& frame : frames.video) {
     if (GetCaptureTime(frame) >= end_time) break;
     add_late_audio(GetCaptureTime(frame));
-    for (; packet != frames.audio.end() && packet->first < GetCaptureTime(frame) + kSegmentAudioLag; ++packet)
-      assembler.AddAudio(packet->first, std::make_shared<Frame>(std::move(packet->second)));
+    add_audio(GetCaptureTime(frame) + kSegmentAudioLag);
     std::ignore = assembler.AddFrame(std::make_shared<Frame>(std::move(frame)));
   }
   add_late_audio(end_time);
-  if (const std::optional<CaptureTime> tail_end_time = assembler.GetEndTime())
+  if (frames.is_queue_flushed) {
+    add_late_audio(CaptureTime::max());
+    add_audio(CaptureTime::max());
+  } else if (const std::optional<CaptureTime> tail_end_time = assembler.GetEndTime()) {
     AddUnmixedPackets(std::move(frames.queued_audio), *tail_end_time - kAudioPacketDuration, assembler);
+  }
   for (assembler.FlushSegment(); assembler.GetOldestSegment(); assembler.RemoveOldestSegment())
     segments.emplace_back(*assembler.GetOldestSegment()).info.is_from_predecessor = true;
   return segments;

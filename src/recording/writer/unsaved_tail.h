@@ -33,10 +33,12 @@ struct TailFrames {
   std::optional<CaptureTime> last_activity_time;
   // See `RecordingSink::ReplicateQueuedAudio`. Release 0.2.0 does not keep it.
   std::vector<LateAudioPacket> queued_audio;
+  // The writer has finished, so `audio` and `late_audio` contain the mix of `queued_audio`.
+  bool is_queue_flushed = false;
 
   // Erases what a segment that ends at `end_time`, or an earlier one, contains.
   void EraseSavedFrames(CaptureTime end_time);
-  RONDE_SERIALIZE(video, audio, late_audio, last_activity_time, queued_audio)
+  RONDE_SERIALIZE(video, audio, late_audio, last_activity_time, queued_audio, is_queue_flushed)
 };
 
 // Selects the other node that holds a tail, and sends it the frames that it lacks.
@@ -80,6 +82,7 @@ class TailSender {
   void AddAudio(CaptureTime time, const Frame& packet);
   void AddLateAudio(CaptureTime time, const Frame& packet);
   void AddQueuedAudio(CaptureTime time, const Frame& packet);
+  void MarkQueueFlushed() { frames_.is_queue_flushed = true; }
   void SetLastActivityTime(CaptureTime time) { frames_.last_activity_time = time; }
   void MarkSaved(const SegmentInfo& segment);
   void AddStorageNodes(const std::set<NodeId>& nodes) { copier_.AddStorageNodes(nodes); }

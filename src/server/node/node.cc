@@ -43,8 +43,12 @@ void Node::StartRegistration() {
       [this] { return membership_agent_ ? membership_agent_->GetLiveNodes().size() : 0; });
   if (environment_.wrap_metadata_store)
     metadata_store_ = environment_.wrap_metadata_store(std::move(metadata_store_));
-  const NodeRecord self{
-      {config_.node_id}, config_.zone, config_.peer_address, config_.public_url, config_.encoder_slots};
+  const NodeRecord self{.identity = {config_.node_id},
+                        .zone = config_.zone,
+                        .peer_address = config_.peer_address,
+                        .public_url = config_.public_url,
+                        .encoder_slots = config_.encoder_slots,
+                        .keeps_predecessor_buffer = true};
   membership_agent_ = std::make_unique<MembershipAgent>(
       MembershipAgent::Config{self, config_.monitor_addresses}, environment_.scheduler, *messenger_,
       *metadata_store_, environment_.counters,
