@@ -11,3 +11,5 @@ The two waits cannot overlap, since the settings decide whether the join begins 
 
 **Why the test cannot pass.** The guarantee waits for every holder that answers within 1 s, and the note does not exist before the join. A dead
 holder and one that answers after 0.9 s look the same until then.
+
+**Failed attempt.** With a wait of 50 ms, the call started within 1 s, and `RecordedMeetingTest.MeetingCountsIfAllNodesLosePowerRightAfterAdmission` failed. It was undone.

@@ -17,4 +17,6 @@ the leak. Assuming the size only for the nodes of the stored view: two of the fi
 **Remainder, by reading.** The older size still applies if fewer than three monitors could store the larger one before the nodes failed. A monitor
 that was paused, not restarted, keeps the declarations that it last heard. Keys of former monitor addresses enlarge the majority.
 
-**Tests.** Both of `StoredQuorumSizeTest` fail without the fix.
+**Tests.** Two tests of `StoredQuorumSizeTest` fail without the fix.
+
+`KnownIssueRestartedMonitorsThatCouldNotStoreTheGrownSizeRevokeAFailedMinority` is the expected failure of the remainder's first case. The README lists it under FIX-12.

@@ -21,3 +21,8 @@ The quota counts the file's size, so only a defragmentation helps. It blocks eac
 to a running cluster on its own, so this stays the runbook's step, and no code was written.
 
 Refusing other writes below the quota would not help against another client's keys or missing compaction; not tried.
+
+**Why a deletion cannot register a node either.** A deletion is accepted at the quota and has a unique revision, so deleting a key that was written in advance could number an incarnation. But a
+node is live only while `nodes/ID` exists with that revision, and no deletion creates a key. Monitors and nodes of 0.2.0 would take the node for revoked while it serves clients, and confirm removals
+without it. Nor can it keep its old record: a segment store answers a fence of its own incarnation from memory, so after a restart it would report saved segments as absent.
+Each way that remains needs a write, and thus the defragmentation above.

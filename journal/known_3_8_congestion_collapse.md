@@ -14,4 +14,4 @@ On six nodes of 1,600 packets/s, the slowest rejoin after a zone's loss fell fro
 `loss_between_all_nodes.toml` failed, against none before and none now.
 
 **Open.** `SaturationTest` has two expected failures: congestion still disconnects other clients (3.8), and can get a healthy node revoked (3.9).
-The latter occurred in 8 of 48 runs before this fix and 7 after it. It is not traced, and need not be the cause of the false failovers on 600 real nodes.
+The latter occurred in 8 of 48 runs before this fix and 7 after it. It need not be the cause of the false failovers on 600 real nodes.

@@ -446,7 +446,11 @@ TEST_F(VideoPathTest, DoesNotReplayFramesThatPreviousConnectionMayHaveDelivered)
   EXPECT_EQ(viewer.GetHeight(), 360);
 }
 
-TEST_F(VideoPathTest, SkipsLateKeyframeThatPreviousConnectionMayHaveDelivered) {
+// The parameter is a step of the cluster clock just before the resume.
+class ClockStepVideoPathTest : public VideoPathTest, public testing::WithParamInterface<TimeDelta> {};
+INSTANTIATE_TEST_SUITE_P(Steps, ClockStepVideoPathTest, testing::Values(0s, -1h));
+
+TEST_P(ClockStepVideoPathTest, SkipsLateKeyframeThatPreviousConnectionMayHaveDelivered) {
   StartSender(SourceKind::kCamera);
   AddViewer(360);
   SendPictures(60);
@@ -455,6 +459,7 @@ TEST_F(VideoPathTest, SkipsLateKeyframeThatPreviousConnectionMayHaveDelivered) {
                                     simulation::LinkConditions{.delay = 150ms});
   sender_.requested_layers = kAllLayers;
   SendPictures(3);
+  for (const size_t index : {0, 1}) cluster_->GetNode(index).host.StepWallClock(GetParam());
   const CaptureTime resume_time(world_.GetNow().time_since_epoch());
   Viewer& viewer = viewers_.emplace_back(contexts_[1], 360);
   viewer.client.min_publish_time = world_.GetNow();

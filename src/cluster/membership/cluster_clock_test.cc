@@ -50,5 +50,38 @@ TEST(ClusterClockTest, FollowsMajorityOfMonitors) {
   EXPECT_LT(MeasureClockError(cluster, 0), 5ms);
 }
 
+TEST(ClusterClockTest, SlewsASmallBackwardStepOfAllMonitors) {
+  MembershipTestCluster cluster(3);
+  cluster.RunFor(1s);
+  const auto get_time = [&](size_t index) {
+    return cluster.nodes[index].agent->GetClusterClock().GetWallTime();
+  };
+  for (auto& monitor : cluster.monitors) monitor.host.StepWallClock(-300ms);
+  cluster.CrashProcess(cluster.nodes[1]);
+  cluster.StartNode(1);
+  for (int count = 0; count < 100; ++count) {
+    const WallTime previous_time = get_time(0);
+    cluster.RunFor(10ms);
+    ASSERT_GT(get_time(0), previous_time);
+  }
+  EXPECT_LT(std::chrono::abs(get_time(0) - get_time(1)), 5ms);
+  cluster.RunFor(60s);
+  EXPECT_LT(MeasureClockError(cluster, 0), 5ms);
+}
+
+TEST(ClusterClockTest, KnownIssueSlewSurvivesARestartOfTheMonitors) {
+  MembershipTestCluster cluster(3);
+  cluster.RunFor(1s);
+  for (auto& monitor : cluster.monitors) monitor.host.StepWallClock(-3s);
+  cluster.RunFor(1s);
+  const WallTime previous_time = cluster.nodes[0].agent->GetClusterClock().GetWallTime();
+  for (size_t index = 0; index < 3; ++index) {
+    cluster.CrashProcess(cluster.monitors[index]);
+    cluster.StartMonitor(index);
+  }
+  cluster.RunFor(1s);
+  ExpectKnownIssue("2.13", cluster.nodes[0].agent->GetClusterClock().GetWallTime() > previous_time);
+}
+
 }  // namespace
 }  // namespace ronde

@@ -128,7 +128,7 @@ void Monitor::HandleForwardedHeartbeat(const MessageSender& sender, ForwardedHea
 
 HeartbeatReply Monitor::CreateReply(const NodeIdentity& node, const Heartbeat& heartbeat) {
   HeartbeatReply reply{node, heartbeat.send_time, scheduler_.GetNow(), DecideOutcome(node, heartbeat)};
-  reply.monitor_wall_time = scheduler_.GetWallTime();
+  reply.monitor_wall_time = wall_clock_.GetWallTime();
   reply.view_version = directory_.GetVersion();
   if (reply.outcome == HeartbeatOutcome::kGranted) {
     load_table_.UpdateLoad(node.id, heartbeat.load);
@@ -177,6 +177,7 @@ void Monitor::HandleVotes(const MessageSender& sender, RevocationVotes votes) {
 }
 
 void Monitor::RunDetector() {
+  wall_clock_.SampleHostClock();
   UpdateIdleState();
   const bool needs_write = !IsRegistered() || detector_.HasVoteToWithdraw(GetKeyRevision());
   if (needs_write && scheduler_.GetNow() >= next_key_write_time_) WriteKey();

@@ -6,6 +6,7 @@
 #include "cluster/membership/failure_detector.h"
 #include "cluster/membership/messenger.h"
 #include "cluster/membership/node_directory.h"
+#include "cluster/membership/slewing_clock.h"
 #include "cluster/membership/stored_quorum_size.h"
 #include "cluster/membership/view_server.h"
 
@@ -64,6 +65,7 @@ class Monitor {
   MetadataStore& metadata_store_;
   Counters& counters_;
   const Timestamp start_time_;
+  SlewingClock wall_clock_{scheduler_};
   bool has_run_detector_ = false;
   Timestamp activity_time_ = start_time_;  // Of the last event that ends the idle state.
   bool is_idle_ = false;

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "cluster/membership/membership_test_support.h"
+#include "testing/known_issue.h"
 
 namespace ronde {
 namespace {
@@ -22,6 +23,35 @@ TEST(StoredQuorumSizeTest, MonitorsThatWereDownWhileTheClusterGrewRevokeAFailedM
     for (const size_t index : {0, 1}) cluster.StartMonitor(index);
     cluster.RunFor(kGracePeriod + 500ms);
     EXPECT_EQ(cluster.SumCounter("monitor_revocations"), 2) << "first_failed_index=" << first_failed_index;
+  }
+}
+
+TEST(StoredQuorumSizeTest, KnownIssueRestartedMonitorsThatCouldNotStoreTheGrownSizeRevokeAFailedMinority) {
+  for (const bool is_size_stored : {true, false}) {
+    MembershipTestCluster cluster(3);
+    cluster.RunFor(1s);
+    const auto set_store_reachable = [&](bool is_reachable) {
+      for (const auto& monitor : cluster.monitors)
+        cluster.world.GetMetadataService().SetReachable(monitor.host, is_reachable);
+    };
+    const NodeIdentity identity = cluster.GetIdentity(0);
+    set_store_reachable(is_size_stored);
+    for (const size_t index : {3, 4}) {
+      cluster.nodes.push_back({cluster.world.AddHost()});
+      cluster.StartNode(index);
+    }
+    cluster.RunFor(2s);
+    for (auto& monitor : cluster.monitors) cluster.CrashProcess(monitor);
+    for (const size_t index : {0, 1}) cluster.CrashProcess(cluster.nodes[index]);
+    set_store_reachable(true);
+    for (size_t index = 0; index < cluster.monitors.size(); ++index) cluster.StartMonitor(index);
+    cluster.RunFor(10s);
+    ASSERT_TRUE(cluster.HasLease(4));
+    if (is_size_stored) {
+      EXPECT_FALSE(cluster.IsInStore(identity));
+    } else {
+      ExpectKnownIssue("FIX-12", !cluster.IsInStore(identity));
+    }
   }
 }
 

@@ -20,6 +20,9 @@ constexpr TimeDelta kMaxLag = 1s;
 // it has deferred, so a shorter interval only costs messages.
 constexpr TimeDelta kKeyframeRetryInterval = 400ms;
 constexpr TimeDelta kReplayInterval = 1ms;
+// A `publish_time` further in the future precedes a backward step of the cluster clock, so its age is
+// unknown.
+constexpr TimeDelta kMaxPublishTimeLead = 1s;
 
 bool HasLayer(uint8_t layer_mask, std::optional<int> layer_index) {
   return layer_index && (layer_mask >> *layer_index & 1) != 0;
@@ -144,6 +147,7 @@ bool StreamSwitcher::IsAfterLastPosition(FramePosition position, TimeDelta margi
 bool StreamSwitcher::CanStartAt(const Frame& keyframe) const {
   const WallTime wall_time = scheduler_.GetWallTime();
   const TimeDelta age = wall_time - keyframe.publish_time.value_or(wall_time);
+  if (age < -kMaxPublishTimeLead && min_publish_time_ != Timestamp::min()) return false;
   return decodability_.CanStartAt(keyframe) && IsAfterLastPosition(keyframe.position, kSamePictureMargin) &&
          scheduler_.GetNow() - age >= min_publish_time_;
 }
