@@ -15,3 +15,9 @@ On six nodes of 1,600 packets/s, the slowest rejoin after a zone's loss fell fro
 
 **Open.** `SaturationTest` has two expected failures: congestion still disconnects other clients (3.8), and can get a healthy node revoked (3.9).
 The latter occurred in 8 of 48 runs before this fix and 7 after it. It need not be the cause of the false failovers on 600 real nodes.
+
+**Trace of 3.9.** In seed 29, the only one of 60 that now shows it, the node heard from no monitor for 500 ms during the burst of joins, before the zone's loss. Its congestion detector reported nothing.
+To the monitors this is a partition, which they must revoke.
+
+**Attempt, not kept.** After a reply that took over 100 ms, a node sent two more heartbeats per round to each monitor that had not granted. None of the 60 seeds then had a false failover. But one against none shows no
+gain, since any change alters the history, and four shorter workloads had none either way. It also adds packets to a saturated link.
