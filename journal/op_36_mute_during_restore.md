@@ -6,6 +6,7 @@ Found by a model tester. A participant who was readmitted after the backup was r
 
 **Fix.** For 10 s after the first node starts in a new generation, each read and change of settings first fetches the copies from the call's nodes (`SettingsCollector`).
 Those are ranked among both the backup's nodes and the registered ones. If it finds no copy while one of them fails to answer, or none of the backup's three has registered, a change answers 503 and admission waits.
+[OP-53](op_53_56_settings_during_write_back.md) extends that to the end of the write-back.
 
 **Rejected.** A better merge alone would not help, since the publication evicts with a final reason. A window that starts with each node would delay calls after every later restart.
 

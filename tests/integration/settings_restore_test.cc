@@ -52,6 +52,30 @@ class SettingsRestoreTest : public ApiTest {
     participant.Connect(0);
     return WaitForEviction(participant);
   }
+  // Later changes of other calls, and the latency of the store, delay the write-back of "call" by over 20 s.
+  void RestoreBackupWithBacklog() {
+    for (int index = 0; index < 400; ++index)
+      RequestJson("POST", fmt::format("/v1/calls/other{}/end", index));
+    RestoreMetadata();
+    world_.GetMetadataService().SetLatency(30ms);
+    for (int index = 0; index < kNodeCount; ++index)
+      ASSERT_TRUE(cluster_.RestartNode(index, EventDisk::kKept));
+    ASSERT_TRUE(cluster_.WaitUntilReady());
+  }
+  // The backup has the removal of alice, and the disks have that of mallory instead.
+  void ReplaceRemovalAfterBackup() {
+    RequestJson("POST", "/v1/calls/call/participants/alice/remove");
+    SaveBackup();
+    RequestJson("POST", "/v1/calls/call/participants/alice/readmit");
+    RequestJson("POST", "/v1/calls/call/participants/mallory/remove");
+  }
+  bool IsCallWrittenBack() {
+    return world_.GetMetadataService().ReadRange({"call-settings/call"}).at(0).value != backup_.at(0).value;
+  }
+  void ExpectOnlyLaterRemoval() {
+    EXPECT_EQ(GetRefusalReason("call", "mallory"), "removed");
+    EXPECT_TRUE(Join("alice", 0).IsInCall());
+  }
 
   std::vector<MetadataEntry> backup_;
   int generation_ = 0;
@@ -84,6 +108,56 @@ TEST_F(SettingsRestoreTest, MuteBeforeTheCopiesAreWrittenBackKeepsAReadmission) 
   for (int attempt_count = 0; SendRequest(mute).status != 200; ++attempt_count) ASSERT_LT(attempt_count, 10);
   world_.RunFor(15s);
   EXPECT_TRUE(Join("alice", 0).IsInCall());
+}
+
+TEST_F(SettingsRestoreTest, SweepDuringWriteBackDoesNotApplyTheBackup) {
+  ReplaceRemovalAfterBackup();
+  RestoreBackupWithBacklog();
+  world_.RunFor(14s);
+  ASSERT_FALSE(IsCallWrittenBack());
+  ExpectOnlyLaterRemoval();
+}
+
+TEST_F(SettingsRestoreTest, PendingChangeOfTheBackupIsPublishedWithTheCopies) {
+  ReplaceRemovalAfterBackup();
+  backup_.push_back({.key = "pending-settings/call"});
+  RestoreBackupWithBacklog();
+  world_.RunFor(4s);
+  ASSERT_FALSE(IsCallWrittenBack());
+  ExpectOnlyLaterRemoval();
+}
+
+TEST_F(SettingsRestoreTest, MuteDuringLongWriteBackDoesNotApplyTheBackup) {
+  ReplaceRemovalAfterBackup();
+  RestoreBackupWithBacklog();
+  world_.RunFor(12s);
+  ASSERT_FALSE(IsCallWrittenBack());
+  RequestJson("POST", "/v1/calls/call/participants/bob/mute");
+  ExpectOnlyLaterRemoval();
+}
+
+TEST_F(SettingsRestoreTest, CachesServeAnOutageOfTheStoreAfterTheWriteBack) {
+  ReplaceRemovalAfterBackup();
+  RestoreBackup();
+  world_.RunFor(12s);
+  world_.GetMetadataService().SetAvailable(false);
+  EXPECT_EQ(GetRefusalReason("call", "mallory"), "removed");
+}
+
+TEST_F(SettingsRestoreTest, DecommissionWaitsForTheWriteBack) {
+  ReplaceRemovalAfterBackup();
+  Join("bob", 0);
+  const int holder_index = FindController();
+  api_node_index_ = (holder_index + 1) % kNodeCount;
+  RestoreBackupWithBacklog();
+  RequestJson("POST", fmt::format("/v1/nodes/{}/decommission", holder_index));
+  for (int poll_count = 0;
+       RequestJson("GET", "/v1/nodes").at("nodes").at(holder_index).at("state") != "decommissioned";
+       ++poll_count) {
+    ASSERT_LT(poll_count, 90);
+    world_.RunFor(1s);
+  }
+  EXPECT_TRUE(IsCallWrittenBack());
 }
 
 TEST_F(SettingsRestoreTest, KeepsRemovalWhileItsThreeHoldersAreLate) {

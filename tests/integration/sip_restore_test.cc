@@ -130,6 +130,23 @@ TEST_F(SipRestoreTest, KeepsIssuesAndRevocationsOfShortPins) {
   ExpectAdmission(kept_pin, "kept", true);
 }
 
+TEST_F(SipRestoreTest, AppliesChangesOfPinsDuringLongWriteBack) {
+  const std::string revoked_pin = IssuePin("revoked");
+  SaveBackup();
+  const std::string pin_key = world_.GetMetadataService().ReadRange({"/ronde/sip-pins/", true}).at(0).key;
+  RequestJson("DELETE", "/v1/sip/pins/" + revoked_pin);
+  const std::string issued_pin = IssuePin("issued");
+  const std::string keyed_request = R"({"call_id": "keyed", "idempotency_key": "request-1"})";
+  const boost::json::value expected_response = RequestJson("POST", "/v1/sip/pins", keyed_request);
+  for (int index = 0; index < 500; ++index) IssuePin("other");
+  world_.GetMetadataService().SetLatency(30ms);
+  RestoreBackup();
+  EXPECT_EQ(RequestJson("POST", "/v1/sip/pins", keyed_request), expected_response);
+  ExpectAdmission(issued_pin, "issued", true);
+  ASSERT_FALSE(world_.GetMetadataService().ReadRange({pin_key}).empty());
+  ExpectAdmission(revoked_pin, "revoked", false);
+}
+
 TEST_F(SipRestoreTest, KeepsChangesOfPinsIfAllNodesCrashRightAfterTheResponse) {
   const std::string revoked_pin = IssuePin("revoked");
   SaveBackup();

@@ -14,9 +14,9 @@
 namespace ronde {
 namespace {
 
-// In this time, running nodes register and write back their latest changes. A call whose three nodes have
-// all failed admits nobody for as long.
-constexpr TimeDelta kRestoreDuration = 10s;
+// In this time after a restore, running nodes register. A call whose three nodes have all failed admits
+// nobody for as long.
+constexpr TimeDelta kRegistrationTimeout = 10s;
 constexpr TimeDelta kCollectionTimeout = 1s;
 constexpr TimeDelta kRequestTimeout = 250ms;
 constexpr TimeDelta kRetryDelay = 50ms;
@@ -36,15 +36,15 @@ SettingsCollector::SettingsCollector(const ControllerContext& context, MetadataS
     : context_(context),
       store_(store),
       cluster_generation_(GetGeneration(context.membership.GetSelf().identity.incarnation)),
+      write_back_progress_(context.scheduler, context.membership, store, "settings"),
       tasks_(context.scheduler) {
   if (cluster_generation_ == 0 || context.settings_files == nullptr) return;
-  end_time_ = context.scheduler.GetNow() + kRestoreDuration;
+  registration_end_time_ = context.scheduler.GetNow() + kRegistrationTimeout;
   request_handler_ = context.messenger.RegisterRequestHandler<EarlierCopiesRequest>(
       [this](const MessageSender&, const EarlierCopiesRequest& request, const auto& responder) {
-        const SettingsFiles& files = *context_.settings_files;
-        if (!files.IsLoaded())
+        if (!context_.settings_files->IsLoaded())
           return responder(Error{ErrorCode::kUnavailable, "the settings files are not loaded"});
-        responder(files.ListCopies(request.call_id, cluster_generation_, context_.scheduler.GetWallTime()));
+        responder(ListLocalCopies(request.call_id));
       });
   tasks_.AddTask(LoadRestoreState());
 }
@@ -55,7 +55,7 @@ Task<bool> SettingsCollector::LoadRestoreState() {
   MetadataTransaction transaction{.conditions = {{key}},
                                   .writes = {{key, RestoreFormat::Encode({scheduler.GetWallTime()})}},
                                   .reads = {{key}, {std::string(kKnownNodePrefix), true}}};
-  while (scheduler.GetNow() < end_time_) {
+  while (true) {
     Channel<Result<MetadataResponse>> responses;
     store_.ExecuteTransaction(transaction, responses.CreateCallback());
     const Result<MetadataResponse> response = co_await responses.Receive();
@@ -68,7 +68,8 @@ Task<bool> SettingsCollector::LoadRestoreState() {
       const Result<RestoreTime> record = RestoreFormat::Decode(entry.value, entry.key);
       if (!record) continue;
       const TimeDelta elapsed_time = scheduler.GetWallTime() - record->start_time;
-      end_time_ = std::min(end_time_, scheduler.GetNow() + kRestoreDuration - elapsed_time);
+      registration_end_time_ =
+          std::min(registration_end_time_, scheduler.GetNow() + kRegistrationTimeout - elapsed_time);
     }
     known_nodes_.emplace();
     for (const MetadataEntry& entry : response->reads.at(1)) {
@@ -77,16 +78,25 @@ Task<bool> SettingsCollector::LoadRestoreState() {
     }
     co_return true;
   }
-  co_return false;
+}
+
+bool SettingsCollector::IsRestoring() const {
+  return cluster_generation_ > 0 &&
+         (AreNodesRegistering() || !write_back_progress_.ListPendingNodes().empty());
+}
+
+SettingsCollector::Copies SettingsCollector::ListLocalCopies(const CallId& call_id) const {
+  if (context_.settings_files == nullptr) return {};
+  return context_.settings_files->ListCopies(call_id, cluster_generation_, context_.scheduler.GetWallTime());
 }
 
 void SettingsCollector::CollectCopies(const CallId& call_id, std::function<void(Result<Copies>)> callback) {
-  if (context_.scheduler.GetNow() >= end_time_) return callback(Copies());
+  if (!IsRestoring()) return callback(ListLocalCopies(call_id));
   tasks_.AddTask(RequestCopies(call_id), std::move(callback));
 }
 
-std::vector<NodeId> SettingsCollector::SelectHolders(const CallId& call_id) const {
-  if (!known_nodes_) return {};
+std::optional<std::vector<NodeId>> SettingsCollector::SelectHolders(const CallId& call_id) const {
+  if (!known_nodes_) return std::nullopt;
   const Membership& membership = context_.membership;
   const auto rank_nodes = [&](std::span<const NodeRecord> nodes) {
     const std::vector<const NodeRecord*> ranked_nodes = RankNodesByHash(nodes, call_id);
@@ -97,11 +107,13 @@ std::vector<NodeId> SettingsCollector::SelectHolders(const CallId& call_id) cons
   };
   std::vector<NodeId> holder_ids = rank_nodes(*known_nodes_);
   std::erase_if(holder_ids, [&](NodeId node_id) { return membership.FindNode(node_id) == nullptr; });
-  if (holder_ids.empty()) return {};
+  if (holder_ids.empty() && AreNodesRegistering()) return std::nullopt;
   // These have the latest copies if nodes have left after the backup.
   for (const NodeId node_id : rank_nodes(membership.GetSchedulableNodes())) {
     if (std::ranges::count(holder_ids, node_id) == 0) holder_ids.push_back(node_id);
   }
+  if (!AreNodesRegistering())
+    std::erase_if(holder_ids, [this](NodeId node_id) { return !write_back_progress_.IsPending(node_id); });
   return holder_ids;
 }
 
@@ -109,13 +121,14 @@ Task<Result<SettingsCollector::Copies>> SettingsCollector::RequestCopies(CallId 
   Scheduler& scheduler = context_.scheduler;
   const Timestamp deadline = scheduler.GetNow() + kCollectionTimeout;
   Copies copies;
-  while (scheduler.GetNow() < end_time_) {
-    const std::vector<NodeId> holder_ids = SelectHolders(call_id);
+  while (true) {
+    const std::optional<std::vector<NodeId>> selection = SelectHolders(call_id);
+    const std::vector<NodeId> holder_ids = selection.value_or(std::vector<NodeId>());
     Channel<Result<Copies>> responses;
     for (const NodeId node_id : holder_ids)
       context_.messenger.Call(node_id, EarlierCopiesRequest{call_id}, kRequestTimeout,
                               responses.CreateCallback());
-    bool is_complete = !holder_ids.empty();
+    bool is_complete = selection.has_value();
     for (size_t index = 0; index < holder_ids.size(); ++index) {
       const Result<Copies> response = co_await responses.Receive();
       is_complete &= response.IsOk();
@@ -129,6 +142,7 @@ Task<Result<SettingsCollector::Copies>> SettingsCollector::RequestCopies(CallId 
     }
     co_await SleepFor(scheduler, kRetryDelay);
   }
+  std::ranges::copy(ListLocalCopies(call_id), std::back_inserter(copies));
   std::ranges::sort(copies, {}, &CallSettings::change_generation);
   co_return copies;
 }

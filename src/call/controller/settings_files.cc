@@ -142,6 +142,7 @@ Task<Status> SettingsFiles::MaintainFiles() {
     if (!is_loaded_) {
       const Status status = co_await LoadFiles();
       is_loaded_ = status.IsOk();
+      is_loading_ = false;
     }
     while (!unwritten_keys_.empty()) {
       const Key key = unwritten_keys_.extract(unwritten_keys_.begin()).value();

@@ -21,6 +21,8 @@ class SettingsFiles {
 
   // True once the files of earlier processes are read.
   bool IsLoaded() const { return is_loaded_; }
+  // True until each file was read once. One that failed is read again later.
+  bool IsLoading() const { return is_loading_; }
   void AddCopy(const CallId& call_id, const CallSettings& settings);
   void RemoveExpiredCopies(WallTime now);
   // Returns the calls with a copy from before `generation`, the most recently changed first.
@@ -46,6 +48,7 @@ class SettingsFiles {
   std::map<Key, Entry> entries_;
   std::set<Key> unwritten_keys_;
   bool is_loaded_ = false;
+  bool is_loading_ = true;
   std::function<void(bool)> resume_writer_;  // Set while the writer is idle.
   Task<Status> task_;
 };

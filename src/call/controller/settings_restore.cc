@@ -13,7 +13,7 @@ constexpr int64_t kMaxClusterReadsPerSecond = 4000;
 constexpr TimeDelta kRetryDelay = 1s;
 constexpr TimeDelta kExpiryInterval = 10min;
 
-// Returns true once the store has all that the call's copies know.
+// Returns true once the store has all that the call's copies know, or a record that no reader accepts.
 Task<bool> RestoreCall(const ControllerContext& context, SettingsStore& store, CallId call_id,
                        uint32_t generation) {
   const auto is_current = std::make_shared<bool>(false);
@@ -29,7 +29,7 @@ Task<bool> RestoreCall(const ControllerContext& context, SettingsStore& store, C
       updates.CreateCallback());
   const Result<CallSettings> settings = co_await updates.Receive();
   if (settings) spdlog::warn("event=call_settings_restored call_id={}", call_id);
-  co_return settings || *is_current;
+  co_return settings || *is_current || settings.GetError().code == ErrorCode::kDataCorrupted;
 }
 
 }  // namespace
@@ -41,6 +41,8 @@ Task<Status> RestoreSettings(const ControllerContext& context, SettingsStore& st
   std::vector<CallId> pending_ids;
   for (bool has_listed_all = false;;) {
     files.RemoveExpiredCopies(context.scheduler.GetWallTime());
+    // An unreadable file counts as a failed disk: its call has two other copies.
+    const bool has_read_files = !files.IsLoading();
     if (!std::exchange(has_listed_all, files.IsLoaded())) pending_ids = files.ListCallsBefore(generation);
     const std::vector<CallId> call_ids = std::exchange(pending_ids, {});
     for (const CallId& call_id : call_ids) {
@@ -50,6 +52,7 @@ Task<Status> RestoreSettings(const ControllerContext& context, SettingsStore& st
           TimeDelta(1s) * std::ssize(context.membership.GetLiveNodes()) / kMaxClusterReadsPerSecond;
       co_await SleepFor(context.scheduler, read_interval);
     }
+    if (has_read_files && pending_ids.empty()) co_await store.GetWriteBackProgress().MarkFinished();
     const TimeDelta delay = has_listed_all && pending_ids.empty() ? kExpiryInterval : kRetryDelay;
     co_await SleepFor(context.scheduler, delay);
   }

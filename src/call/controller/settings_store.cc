@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include "call/controller/settings_cache.h"
-#include "call/controller/settings_files.h"
 #include "cluster/membership/membership_keys.h"
 #include "cluster/membership/rendezvous_hash.h"
 
@@ -81,9 +80,6 @@ void SettingsStore::ReadAndMergeSettings(const CallId& call_id, SettingsCollecto
         if (!settings) return callback(std::move(settings));
         // After a restore, the copies apply before they are written back.
         for (const CallSettings& copy : copies) settings->MergeCopy(copy);
-        if (context_.settings_files != nullptr)
-          context_.settings_files->MergeCopies(call_id, GetClusterGeneration(context_),
-                                               context_.scheduler.GetWallTime(), *settings);
         callback(std::move(settings));
       }));
 }
@@ -208,6 +204,7 @@ void SettingsStore::ListPendingChanges(const CallId& start_after,
       transaction.reads.push_back({GetSettingsKey(changes.back().call_id)});
     }
     if (changes.empty()) return callback(std::move(changes));
+    if (collector_.IsRestoring()) return ReadRestoredChanges(std::move(changes), callback);
     store_.ExecuteTransaction(
         std::move(transaction),
         guard_.Bind([this, callback, changes](const Result<MetadataResponse>& response) mutable {
@@ -224,6 +221,23 @@ void SettingsStore::ListPendingChanges(const CallId& start_after,
                                         .start_after = start_after.empty() ? "" : GetPendingKey(start_after),
                                         .limit = kPendingPageSize}}},
                             guard_.Bind(read_settings));
+}
+
+void SettingsStore::ReadRestoredChanges(std::vector<PendingChange> changes,
+                                        std::function<void(Result<std::vector<PendingChange>>)> callback) {
+  struct Page {
+    size_t pending_count = 0;
+    std::vector<PendingChange> changes;
+    std::function<void(Result<std::vector<PendingChange>>)> callback;
+  };
+  const auto page = std::make_shared<Page>(Page{changes.size(), std::move(changes), std::move(callback)});
+  for (PendingChange& change : page->changes) {
+    ReadSettings(change.call_id, [&change, page](Result<CallSettings> settings) {
+      change.is_restoring = !settings;
+      if (settings) change.settings = *std::move(settings);
+      if (--page->pending_count == 0) page->callback(page->changes);
+    });
+  }
 }
 
 void SettingsStore::ClearPendingChanges(std::span<const PendingChange> changes) {
@@ -271,6 +285,11 @@ void SettingsStore::ReadSweepPage() {
   if (SelectNodeByHash(membership.GetSchedulableNodes(), kSettingsPrefix)->identity !=
       membership.GetSelf().identity)
     return last_swept_key_.clear();
+  // A cache would take the backup's settings, or their absence, as current.
+  if (collector_.IsRestoring()) {
+    last_swept_key_.clear();
+    return ScheduleSweep();
+  }
   if (last_swept_key_.empty()) {
     const Timestamp now = context_.scheduler.GetNow();
     is_sweep_outdated_ = now - membership_change_time_ < kSweepDelayAfterChange;

@@ -31,11 +31,14 @@ class SettingsStore {
     CallId call_id;
     Revision revision = 0;  // Of the key under pending-settings/.
     CallSettings settings;
+    // A copy from before a restore is unavailable, so `settings` may be outdated.
+    bool is_restoring = false;
   };
   static constexpr int kPendingPageSize = 100;
 
   SettingsStore(const ControllerContext& context, MetadataStore& store);
 
+  WriteBackProgress& GetWriteBackProgress() { return collector_.GetWriteBackProgress(); }
   // One attempt. Absent and expired settings are empty.
   void ReadSettings(const CallId& call_id, Callback callback);
   // Applies `mutation` by compare-and-swap, and retries for 2 s. Concurrent updates of a call share a write,
@@ -74,6 +77,9 @@ class SettingsStore {
 
   Result<CallSettings> DecodeSettings(const std::vector<MetadataEntry>& entries) const;
   void ReadAndMergeSettings(const CallId& call_id, SettingsCollector::Copies copies, Callback callback);
+  // Sets the `settings` of each of `changes` with `ReadSettings`.
+  void ReadRestoredChanges(std::vector<PendingChange> changes,
+                           std::function<void(Result<std::vector<PendingChange>>)> callback);
   void StartAttempt(const CallId& call_id);
   void WriteUpdates(const CallId& call_id, size_t update_count, const std::vector<MetadataEntry>& entries);
   // `outcomes` has the result of the mutation of each of the call's first updates.

@@ -107,9 +107,10 @@ Task<bool> SettingsPublisher::ReconcilePendingChanges() {
     }
     Channel<Result<Changes>> listings;
     settings_store_.ListPendingChanges(std::exchange(start_after, {}), listings.CreateCallback());
-    const Result<Changes> changes = co_await listings.Receive();
+    Result<Changes> changes = co_await listings.Receive();
     if (!changes) continue;
     if (std::ssize(*changes) == SettingsStore::kPendingPageSize) start_after = changes->back().call_id;
+    std::erase_if(*changes, std::mem_fn(&SettingsStore::PendingChange::is_restoring));
     std::vector<Task<SettingsOutcome>> publications;
     std::vector<Task<Status>> stops;
     for (const SettingsStore::PendingChange& change : *changes) {

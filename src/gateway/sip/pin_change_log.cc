@@ -6,6 +6,7 @@
 #include <ranges>
 #include <set>
 
+#include "base/hash.h"
 #include "cluster/membership/membership_keys.h"
 #include "cluster/membership/rendezvous_hash.h"
 #include "recording/catalog/catalog_format.h"
@@ -24,6 +25,17 @@ constexpr const char* kExtension = ".pins";
 constexpr size_t kEvacuationBatchSize = 500;
 // An evacuation fails after this many successive batches without progress.
 constexpr int kMaxFailedBatchCount = 30;
+constexpr TimeDelta kCollectionTimeout = 1s;
+constexpr TimeDelta kCollectionRetryDelay = 50ms;
+
+struct PendingChangesRequest {
+  static constexpr MessageType kType{"room.pending_pin_changes", Lane::kControl};
+  using Response = std::vector<MetadataTransaction>;
+
+  std::vector<std::string> keys;
+
+  RONDE_SERIALIZE(keys)
+};
 
 }  // namespace
 
@@ -47,12 +59,21 @@ PinChangeLog::PinChangeLog(Scheduler& scheduler, Messenger& messenger, Membershi
       metadata_store_(metadata_store),
       disk_(disk),
       cluster_generation_(GetGeneration(membership.GetSelf().identity.incarnation)),
+      write_back_progress_(scheduler, membership, metadata_store, "pins"),
       tasks_(scheduler),
       log_(scheduler, disk, kExtension, kMaxLogSize, std::bind_front(&PinChangeLog::LoadRecord, this)),
       copy_handler_(messenger.RegisterRequestHandler<Copy>(
           [this](const MessageSender&, const Copy& copy, const auto& responder) {
             log_.AppendRecord(Serialize(copy), copy.expiry_time, [responder] { responder(kOk); });
-          })) {}
+          })),
+      pending_changes_handler_(messenger.RegisterRequestHandler<PendingChangesRequest>(
+          [this](const MessageSender&, const PendingChangesRequest& request, const auto& responder) {
+            if (log_.IsLoading())
+              return responder(Error{ErrorCode::kUnavailable, "the log of short PINs is not loaded"});
+            responder(FindPendingTransactions(request.keys));
+          })) {
+  if (cluster_generation_ > 0) tasks_.AddTask(RepeatChanges());
+}
 
 void PinChangeLog::AddChange(const PinChange& change, std::function<void(Status)> callback) {
   const Copy copy{change, change.is_applied ? cluster_generation_ : 0,
@@ -63,6 +84,11 @@ void PinChangeLog::AddChange(const PinChange& change, std::function<void(Status)
     callback(Error{ErrorCode::kUnavailable,
                    "the change is stored, but no node has logged it for a restore, so repeat the request"});
   });
+}
+
+void PinChangeLog::RestoreKeys(std::vector<std::string> keys, std::function<void(Status)> callback) {
+  if (keys.empty() || write_back_progress_.ListPendingNodes().empty()) return callback(kOk);
+  tasks_.AddTask(RepeatChangesOfKeys(std::move(keys)), std::move(callback));
 }
 
 void PinChangeLog::EvacuateLog(std::function<void(Status)> callback) {
@@ -129,24 +155,79 @@ Task<Status> PinChangeLog::SyncLoggedCopies() {
 void PinChangeLog::LoadRecord(ByteView record) {
   Result<Copy> copy = Deserialize<Copy>(record);
   if (!copy || copy->cluster_generation >= cluster_generation_) return;
-  pending_transactions_.push_back(std::move(copy->change.transaction));
-  if (!std::exchange(is_repeating_, true)) tasks_.AddTask(RepeatChanges());
+  for (const MetadataWrite& write : copy->change.transaction.writes)
+    indexes_by_key_hash_.emplace(ComputeHash(AsBytes(write.key)), next_transaction_index_);
+  pending_transactions_[next_transaction_index_++] = std::move(copy->change.transaction);
+  if (!is_repeating_) tasks_.AddTask(RepeatChanges());
 }
 
 Task<bool> PinChangeLog::RepeatChanges() {
+  is_repeating_ = true;
   while (log_.IsLoading()) co_await SleepFor(scheduler_, kLoadPollInterval);
   while (!pending_transactions_.empty()) {
-    const MetadataTransaction transaction = std::move(pending_transactions_.back());
-    pending_transactions_.pop_back();
+    const auto entry = std::prev(pending_transactions_.end());
     Channel<Result<MetadataResponse>> responses;
-    metadata_store_.ExecuteTransaction(transaction, responses.CreateCallback());
+    metadata_store_.ExecuteTransaction(entry->second, responses.CreateCallback());
     const Result<MetadataResponse> response = co_await responses.Receive();
-    if (response) continue;
-    pending_transactions_.push_back(transaction);
-    co_await SleepFor(scheduler_, kRetryDelay);
+    if (response) {
+      pending_transactions_.erase(entry);
+    } else {
+      co_await SleepFor(scheduler_, kRetryDelay);
+    }
   }
+  indexes_by_key_hash_.clear();
   is_repeating_ = false;
-  co_return true;
+  co_return co_await write_back_progress_.MarkFinished();
+}
+
+std::vector<MetadataTransaction> PinChangeLog::FindPendingTransactions(
+    const std::vector<std::string>& keys) const {
+  std::set<size_t> indexes;
+  std::vector<MetadataTransaction> transactions;
+  for (const std::string& key : keys) {
+    for (auto [entry, end] = indexes_by_key_hash_.equal_range(ComputeHash(AsBytes(key))); entry != end;
+         ++entry) {
+      if (pending_transactions_.contains(entry->second) && indexes.insert(entry->second).second)
+        transactions.push_back(pending_transactions_.at(entry->second));
+    }
+  }
+  return transactions;
+}
+
+// Any node can have a change: the key of an idempotent request does not select the nodes that log it.
+Task<Status> PinChangeLog::RepeatChangesOfKeys(std::vector<std::string> keys) {
+  const Timestamp deadline = scheduler_.GetNow() + kCollectionTimeout;
+  std::map<Bytes, MetadataTransaction> transactions_by_encoding;
+  while (true) {
+    const std::vector<NodeId> node_ids = write_back_progress_.ListPendingNodes();
+    Channel<Result<PendingChangesRequest::Response>> responses;
+    for (const NodeId node_id : node_ids)
+      messenger_.Call(node_id, PendingChangesRequest{keys}, kCollectionTimeout, responses.CreateCallback());
+    size_t failure_count = 0;
+    for (size_t index = 0; index < node_ids.size(); ++index) {
+      const Result<PendingChangesRequest::Response> response = co_await responses.Receive();
+      if (!response) {
+        ++failure_count;
+        continue;
+      }
+      for (const MetadataTransaction& transaction : *response)
+        transactions_by_encoding.emplace(Serialize(transaction), transaction);
+    }
+    if (failure_count == 0) break;
+    if (scheduler_.GetNow() >= deadline) {
+      co_return Error{
+          ErrorCode::kUnavailable,
+          fmt::format("the short PINs are being restored; unavailable_node_count={}", failure_count)};
+    }
+    co_await SleepFor(scheduler_, kCollectionRetryDelay);
+  }
+  for (const auto& entry : transactions_by_encoding) {
+    Channel<Result<MetadataResponse>> responses;
+    metadata_store_.ExecuteTransaction(entry.second, responses.CreateCallback());
+    const Result<MetadataResponse> response = co_await responses.Receive();
+    if (!response) co_return response.GetError();
+  }
+  co_return kOk;
 }
 
 }  // namespace ronde

@@ -77,12 +77,24 @@ std::string DerivePin(ByteView seed, size_t digit_count, std::string_view token_
 }  // namespace
 
 ShortPinStore::ShortPinStore(Scheduler& scheduler, MetadataStore& metadata_store, KeyRing token_key,
-                             uint32_t cluster_generation, ChangeHandler on_change)
+                             uint32_t cluster_generation, ChangeHandler on_change, KeyRestorer restore_keys)
     : scheduler_(scheduler),
       metadata_store_(metadata_store),
       token_key_(std::move(token_key)),
       cluster_generation_(cluster_generation),
-      on_change_(std::move(on_change)) {}
+      on_change_(std::move(on_change)),
+      restore_keys_(std::move(restore_keys)) {}
+
+void ShortPinStore::ExecuteAfterRestore(std::vector<std::string> keys, MetadataTransaction transaction,
+                                        std::function<void(Error)> on_restore_error,
+                                        MetadataStore::Callback callback) {
+  restore_keys_(std::move(keys), guard_.Bind([this, transaction = std::move(transaction),
+                                              on_restore_error = std::move(on_restore_error),
+                                              callback = std::move(callback)](const Status& status) {
+    if (!status) return on_restore_error(status.GetError());
+    metadata_store_.ExecuteTransaction(transaction, callback);
+  }));
+}
 
 void ShortPinStore::IssuePin(const PinRequest& request, WallTime expiry_time,
                              std::function<void(Result<IssuedPin>)> callback) {
@@ -118,8 +130,11 @@ void ShortPinStore::StorePin(const PinRequest& request, WallTime expiry_time, in
     transaction.conditions.push_back({request_key, expired_revisions[request_key]});
     transaction.reads.push_back({request_key});
   }
-  metadata_store_.ExecuteTransaction(
-      std::move(transaction),
+  std::vector<std::string> keys;
+  std::ranges::transform(transaction.conditions, std::back_inserter(keys), &MetadataCondition::key);
+  const std::function<void(Error)> on_restore_error = callback;
+  ExecuteAfterRestore(
+      std::move(keys), std::move(transaction), on_restore_error,
       guard_.Bind([=, this, callback = std::move(callback)](const Result<MetadataResponse>& response) {
         // After an unknown outcome, a repeated request can return this PIN.
         if (!response && response.GetError().code != ErrorCode::kResourceExhausted)
@@ -185,9 +200,11 @@ void ShortPinStore::ExecuteLookup(MetadataTransaction transaction) {
       transaction.reads.push_back({key});
     }
   }
-  metadata_store_.ExecuteTransaction(
-      std::move(transaction),
-      guard_.Bind([this](const Result<MetadataResponse>& response) { HandleLookupResponse(response); }));
+  const auto handle_response = [this](const Result<MetadataResponse>& response) {
+    HandleLookupResponse(response);
+  };
+  ExecuteAfterRestore(lookup.bucket_revision ? lookup.pin_keys : std::vector<std::string>(),
+                      std::move(transaction), handle_response, guard_.Bind(handle_response));
 }
 
 void ShortPinStore::HandleLookupResponse(const Result<MetadataResponse>& response) {

@@ -45,12 +45,15 @@ class ShortPinStore {
  public:
   // Its request is answered after the second argument has been called.
   using ChangeHandler = std::function<void(const PinChange&, std::function<void(Status)>)>;
+  // Calls the second argument once the store has the changes of the keys that a restore has undone.
+  using KeyRestorer = std::function<void(std::vector<std::string>, std::function<void(Status)>)>;
 
   ShortPinStore(
       Scheduler& scheduler, MetadataStore& metadata_store, KeyRing token_key, uint32_t cluster_generation = 0,
-      ChangeHandler on_change = [](const PinChange&, const std::function<void(Status)>& callback) {
-        callback(kOk);
-      });
+      ChangeHandler on_change = [](const PinChange&,
+                                   const std::function<void(Status)>& callback) { callback(kOk); },
+      KeyRestorer restore_keys = [](const std::vector<std::string>&,
+                                    const std::function<void(Status)>& callback) { callback(kOk); });
 
   // Each callback runs once, unless this object is destroyed first.
   void IssuePin(const PinRequest& request, WallTime expiry_time,
@@ -70,6 +73,9 @@ class ShortPinStore {
     std::optional<Revision> bucket_revision;  // At which the limit has admitted the client.
   };
 
+  // Executes `transaction` after `restore_keys_` has succeeded for `keys`.
+  void ExecuteAfterRestore(std::vector<std::string> keys, MetadataTransaction transaction,
+                           std::function<void(Error)> on_restore_error, MetadataStore::Callback callback);
   // These apply to the first of `lookups_`.
   void ExecuteLookup(MetadataTransaction transaction);
   void HandleLookupResponse(const Result<MetadataResponse>& response);
@@ -88,6 +94,7 @@ class ShortPinStore {
   const KeyRing token_key_;
   const uint32_t cluster_generation_;
   const ChangeHandler on_change_;
+  const KeyRestorer restore_keys_;
   // One runs at a time: of concurrent wrong PINs, only one could be counted.
   std::deque<Lookup> lookups_;
   CallbackGuard guard_;

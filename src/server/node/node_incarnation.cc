@@ -107,7 +107,8 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeyRings
       pin_changes_(cluster_clock, messenger, membership, membership.GetMetadataStore(), environment.disk),
       pin_store_(cluster_clock, membership.GetMetadataStore(), keys.token_key,
                  GetGeneration(membership.GetSelf().identity.incarnation),
-                 std::bind_front(&PinChangeLog::AddChange, &pin_changes_)),
+                 std::bind_front(&PinChangeLog::AddChange, &pin_changes_),
+                 std::bind_front(&PinChangeLog::RestoreKeys, &pin_changes_)),
       cluster_survey_({environment.scheduler, messenger, membership, environment.counters},
                       {std::bind_front(&NodeIncarnation::GetNodeStatus, this),
                        std::bind_front(&ControllerService::ListActiveCalls, &controller_service_),
@@ -121,7 +122,8 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeyRings
       call_routes_({cluster_clock, messenger, membership, environment.counters},
                    controller_service_.GetSettingsStore(), cluster_survey_, recording_service_),
       drain_(
-          edge_, rendition_host_, recording_service_, pin_changes_, membership.GetMetadataStore(),
+          edge_, rendition_host_, recording_service_, pin_changes_,
+          controller_service_.GetSettingsStore().GetWriteBackProgress(), membership.GetMetadataStore(),
           [this] { return rooms_ ? rooms_->MoveRooms() : 0; },
           [this] {
             if (rooms_) rooms_->HangUpRooms();
