@@ -12,5 +12,5 @@ they would not if each slewed by itself. A larger step is followed, and is evide
 
 **Tests.** `ClusterClockTest.SlewsASmallBackwardStepOfAllMonitors` and `ClockStepVideoPathTest` fail without the fix.
 
-**Open.** A monitor that restarts reports its host's clock, so three restarts during a slew complete the step at once.
-`KnownIssueSlewSurvivesARestartOfTheMonitors` shows that step, not its effect on a resume.
+**Restarts.** Three restarts of monitors during a slew completed the step at once. The fix of [CORE-71](core_71_clock_step_records_next_meeting.md) continues
+the slew (`SlewSurvivesARestartOfTheMonitors`), raises its limit, and exempts tokens.

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "call/protocol/controller_link.h"
+#include "cluster/membership/cluster_clock.h"
 #include "cluster/membership/rendezvous_hash.h"
 #include "media/policy/edge_placement.h"
 
@@ -30,10 +31,13 @@ constexpr TimeDelta kMaxClusterClockError = 100ms;
 constexpr TimeDelta kLeadTolerance = 5ms;
 
 Result<Admission> AdmitNewClient(const std::string& token, const KeyRing& token_key, Scheduler& scheduler) {
-  const Result<JoinClaims> claims = VerifyJoinToken(token, token_key, scheduler.GetWallTime());
+  const WallTime external_time = GetExternalTime(scheduler);
+  const Result<JoinClaims> claims = VerifyJoinToken(token, token_key, external_time);
   if (!claims) return claims.GetError();
   Admission admission = CreateAdmission(*claims, scheduler);
-  admission.token_expiry_time = std::min(claims->expiry_time, scheduler.GetWallTime() + kResumeTokenLifetime);
+  admission.token_expiry_time =
+      scheduler.GetWallTime() +
+      std::min<TimeDelta>(claims->expiry_time - external_time, kResumeTokenLifetime);
   return admission;
 }
 

@@ -3,6 +3,7 @@
 #include "call/protocol/controller_link.h"
 #include "call/protocol/inspection_messages.h"
 #include "call/protocol/preview_messages.h"
+#include "cluster/membership/cluster_clock.h"
 
 namespace ronde {
 namespace {
@@ -21,7 +22,7 @@ CallPreview CreatePreview(const JoinClaims& claims, uint32_t participant_count, 
 void FetchCallPreview(const EdgeContext& context, const std::string& token, const KeyRing& token_key,
                       std::function<void(const Result<CallPreview>&)> callback) {
   const WallTime now = context.scheduler.GetWallTime();
-  const Result<JoinClaims> claims = VerifyJoinToken(token, token_key, now);
+  const Result<JoinClaims> claims = VerifyJoinToken(token, token_key, GetExternalTime(context.scheduler));
   if (!claims) return callback(claims.GetError());
   context.messenger.Call(
       SelectController(context.membership, claims->call_id).id, DescribeCallRequest{claims->call_id},

@@ -3,22 +3,55 @@
 #include <algorithm>
 #include <vector>
 
+#include "cluster/membership/slewing_clock.h"
+
 namespace ronde {
+namespace {
 
-void ClusterClock::AddSample(const SocketAddress& monitor_address, Timestamp send_time, WallTime wall_time) {
-  const TimeDelta min_offset = wall_time.time_since_epoch() - GetNow().time_since_epoch();
-  const TimeDelta max_offset = wall_time.time_since_epoch() - send_time.time_since_epoch();
-  if (max_offset < min_offset) return;
+// A smaller difference between two samples can be drift.
+constexpr TimeDelta kMinRestoredStep = 50ms;
+// A monitor of release 0.2.0 ignores RestoreClockMessage.
+constexpr TimeDelta kRestoreTimeout = 1s;
+
+}  // namespace
+
+std::optional<RestoreClockMessage> ClusterClock::AddSample(const SocketAddress& monitor_address,
+                                                           const HeartbeatReply& reply) {
+  const TimeDelta wall_time = reply.monitor_wall_time.time_since_epoch();
+  const TimeDelta send_time = reply.heartbeat_send_time.time_since_epoch();
+  const TimeDelta min_offset = wall_time - GetNow().time_since_epoch();
+  const TimeDelta max_offset = wall_time - send_time;
+  if (max_offset < min_offset) return std::nullopt;
+  const auto [entry, is_first_sample] = monitors_.try_emplace(monitor_address, MonitorClock{GetOffset()});
+  MonitorClock& monitor = entry->second;
+  // A monitor that was ahead of the median is restored only to the median.
+  const TimeDelta previous_offset = std::min(monitor.offset, GetOffset());
+  const TimeDelta step = previous_offset - max_offset;
+  if (!is_first_sample && step >= kMinRestoredStep && step <= kMaxSlewedStep) {
+    if (!monitor.restore_deadline) monitor.restore_deadline = GetNow() + kRestoreTimeout;
+    if (GetNow() < *monitor.restore_deadline)
+      return RestoreClockMessage{reply.monitor_time, WallTime(send_time + previous_offset)};
+  }
+  monitor.restore_deadline.reset();
   // An offset moves only as far as a sample requires, so a slow reply does not disturb it.
-  TimeDelta& offset = monitor_offsets_.try_emplace(monitor_address, GetOffset()).first->second;
-  offset = std::clamp(offset, min_offset, max_offset);
+  monitor.offset = std::clamp(monitor.offset, min_offset, max_offset);
+  monitor.host_offset = monitor.offset - reply.clock_lead_ms * 1ms;
+  median_offset_ = ComputeMedian(&MonitorClock::offset);
+  return std::nullopt;
+}
 
+TimeDelta ClusterClock::ComputeMedian(TimeDelta MonitorClock::* field) const {
   std::vector<TimeDelta> offsets;
-  offsets.reserve(monitor_offsets_.size());
-  for (const auto& [address, monitor_offset] : monitor_offsets_) offsets.push_back(monitor_offset);
+  offsets.reserve(monitors_.size());
+  for (const auto& [address, monitor] : monitors_) offsets.push_back(monitor.*field);
   std::ranges::sort(offsets);
   // With an even count, any value between the two middle ones is a median.
-  median_offset_ = std::clamp(GetOffset(), offsets[(offsets.size() - 1) / 2], offsets[offsets.size() / 2]);
+  return std::clamp(GetOffset(), offsets[(offsets.size() - 1) / 2], offsets[offsets.size() / 2]);
+}
+
+WallTime ClusterClock::GetHostTime() const {
+  if (monitors_.empty()) return GetWallTime();
+  return WallTime(GetNow().time_since_epoch() + ComputeMedian(&MonitorClock::host_offset));
 }
 
 WallTime ClusterClock::GetWallTime() const { return WallTime(GetNow().time_since_epoch() + GetOffset()); }
@@ -26,6 +59,11 @@ WallTime ClusterClock::GetWallTime() const { return WallTime(GetNow().time_since
 TimeDelta ClusterClock::GetOffset() const {
   if (median_offset_) return *median_offset_;
   return scheduler_.GetWallTime().time_since_epoch() - GetNow().time_since_epoch();
+}
+
+WallTime GetExternalTime(const Scheduler& scheduler) {
+  const auto* clock = dynamic_cast<const ClusterClock*>(&scheduler);
+  return clock != nullptr ? clock->GetHostTime() : scheduler.GetWallTime();
 }
 
 }  // namespace ronde

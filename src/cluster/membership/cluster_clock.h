@@ -5,6 +5,7 @@
 
 #include "base/io/scheduler.h"
 #include "base/io/socket_address.h"
+#include "cluster/membership/membership_protocol.h"
 
 namespace ronde {
 
@@ -14,12 +15,15 @@ class ClusterClock final : public Scheduler {
  public:
   explicit ClusterClock(Scheduler& scheduler) : scheduler_(scheduler) {}
 
-  // The monitor read `wall_time` between `send_time` and now.
-  void AddSample(const SocketAddress& monitor_address, Timestamp send_time, WallTime wall_time);
+  // Returns a message for the monitor, and ignores `reply`, if it shows a step that the monitor should slew.
+  std::optional<RestoreClockMessage> AddSample(const SocketAddress& monitor_address,
+                                               const HeartbeatReply& reply);
 
   Timestamp GetNow() const override { return scheduler_.GetNow(); }
   // Returns the local wall time before the first sample.
   WallTime GetWallTime() const override;
+  // The median of the control hosts' clocks. It follows a backward step that `GetWallTime` slews.
+  WallTime GetHostTime() const;
   uint64_t GenerateRandom() override { return scheduler_.GenerateRandom(); }
   TaskId ScheduleTask(Timestamp deadline, std::function<void()> task) override {
     return scheduler_.ScheduleTask(deadline, std::move(task));
@@ -30,12 +34,22 @@ class ClusterClock final : public Scheduler {
   void CancelTask(TaskId task_id) override { scheduler_.CancelTask(task_id); }
 
  private:
+  struct MonitorClock {
+    TimeDelta offset;         // From the local monotonic clock to the monitor's wall time.
+    TimeDelta host_offset{};  // To its host's clock.
+    std::optional<Timestamp> restore_deadline;
+  };
+
   TimeDelta GetOffset() const;
+  TimeDelta ComputeMedian(TimeDelta MonitorClock::* field) const;
 
   Scheduler& scheduler_;
-  // From the local monotonic clock to each monitor's wall clock, and to their median.
-  std::map<SocketAddress, TimeDelta> monitor_offsets_;
+  std::map<SocketAddress, MonitorClock> monitors_;
   std::optional<TimeDelta> median_offset_;
 };
+
+// For times that another system compares with its own clock, such as a token's expiry. Returns `GetHostTime`
+// of a ClusterClock, and the wall time of any other scheduler.
+WallTime GetExternalTime(const Scheduler& scheduler);
 
 }  // namespace ronde

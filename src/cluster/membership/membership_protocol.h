@@ -84,8 +84,18 @@ struct HeartbeatReply {
   std::optional<LoadChanges> load_changes;
   WallTime monitor_wall_time;
   ViewVersion view_version{};
+  uint32_t clock_lead_ms = 0;  // Of `monitor_wall_time` over the host's clock, while a step is slewed.
   RONDE_SERIALIZE(node, heartbeat_send_time, monitor_time, outcome, load_changes, monitor_wall_time,
-                  view_version)
+                  view_version, clock_lead_ms)
+};
+
+// From a node to a monitor whose wall time has stepped back across a restart.
+struct RestoreClockMessage {
+  static constexpr MessageType kType{"membership.restore_clock", Lane::kUnreliable};
+
+  Timestamp monitor_time;
+  WallTime min_wall_time;  // At `monitor_time`.
+  RONDE_SERIALIZE(monitor_time, min_wall_time)
 };
 
 // A node that reaches only a minority of the monitors sends its other heartbeats through one of those.

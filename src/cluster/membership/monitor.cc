@@ -73,6 +73,10 @@ Monitor::Monitor(Config config, Scheduler& scheduler, Messenger& messenger, Meta
           })),
       votes_handler_(
           messenger.RegisterHandler<RevocationVotes>(std::bind_front(&Monitor::HandleVotes, this))),
+      restore_clock_handler_(messenger.RegisterHandler<RestoreClockMessage>(
+          [this](const MessageSender&, const RestoreClockMessage& message) {
+            wall_clock_.RestoreTime(message.monitor_time, message.min_wall_time);
+          })),
       detector_timer_(scheduler, [this] { RunDetector(); }) {
   RONDE_CHECK(std::ranges::count(config_.monitor_addresses, config_.address) == 1);
   messenger.LimitForwarding(kMaxForwardedBytesPerSecond);
@@ -129,6 +133,8 @@ void Monitor::HandleForwardedHeartbeat(const MessageSender& sender, ForwardedHea
 HeartbeatReply Monitor::CreateReply(const NodeIdentity& node, const Heartbeat& heartbeat) {
   HeartbeatReply reply{node, heartbeat.send_time, scheduler_.GetNow(), DecideOutcome(node, heartbeat)};
   reply.monitor_wall_time = wall_clock_.GetWallTime();
+  reply.clock_lead_ms =
+      static_cast<uint32_t>(std::max(reply.monitor_wall_time - scheduler_.GetWallTime(), TimeDelta()) / 1ms);
   reply.view_version = directory_.GetVersion();
   if (reply.outcome == HeartbeatOutcome::kGranted) {
     load_table_.UpdateLoad(node.id, heartbeat.load);

@@ -131,7 +131,8 @@ void MonitorClient::HandleReply(const SocketAddress& monitor_address, const Hear
   if (reply.outcome == HeartbeatOutcome::kRevoked) return callbacks_.on_revoked();
 
   if (is_direct) callbacks_.on_direct_reply(monitor_address, reply.view_version);
-  scheduler_.AddSample(monitor_address, reply.heartbeat_send_time, reply.monitor_wall_time);
+  if (const auto message = scheduler_.AddSample(monitor_address, reply))
+    messenger_.Send(monitor_address, *message);
   const bool was_replying = IsReplying(*monitor);
   monitor->reply_time = scheduler_.GetNow();
   if (is_direct) monitor->direct_reply_time = monitor->reply_time;

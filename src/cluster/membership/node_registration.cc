@@ -82,7 +82,7 @@ void NodeRegistration::ReportSilentMonitors() {
 void NodeRegistration::HandleProbeReply(const MessageSender& sender, const HeartbeatReply& reply) {
   if (reply.heartbeat_send_time != probe_time_) return;
   replying_monitors_.insert(sender.address);
-  scheduler_.AddSample(sender.address, probe_time_, reply.monitor_wall_time);
+  scheduler_.AddSample(sender.address, reply);
   if (2 * replying_monitors_.size() <= monitor_addresses_.size()) return;
   probe_reply_handler_ = {};
   unanswered_probe_count_ = 0;

@@ -6,9 +6,10 @@
 namespace ronde {
 namespace {
 
-// Twice the interval at which a resume token's composite time is renewed.
-constexpr TimeDelta kMaxSlewedStep = 10s;
-// 0.5%: less than one frame during that interval, and 200 s for each second of a step.
+// Afterwards, a node that reports a later time has missed a part of the slew.
+constexpr TimeDelta kRestorePeriod = 10s;
+// 0.5%: less than one frame between two renewals of a resume token's composite time, and 200 s for each
+// second of a step.
 constexpr int kSlewDivisor = 200;
 
 }  // namespace
@@ -21,6 +22,12 @@ void SlewingClock::SampleHostClock() {
   const TimeDelta host_offset = std::min(sample, std::exchange(sampled_offset_, sample));
   const bool should_slew = offset_ > host_offset + max_decrease && offset_ <= host_offset + kMaxSlewedStep;
   offset_ = should_slew ? offset_ - max_decrease : host_offset;
+}
+
+void SlewingClock::RestoreTime(Timestamp time, WallTime wall_time) {
+  if (time < start_time_ || time > std::min(scheduler_.GetNow(), start_time_ + kRestorePeriod)) return;
+  SampleHostClock();
+  offset_ = std::max(offset_, wall_time.time_since_epoch() - time.time_since_epoch());
 }
 
 WallTime SlewingClock::GetWallTime() const {

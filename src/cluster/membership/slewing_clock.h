@@ -4,6 +4,9 @@
 
 namespace ronde {
 
+// Bounds the error of the cluster's timestamps after a clock that was ahead has been corrected.
+inline constexpr TimeDelta kMaxSlewedStep = 10min;
+
 // The wall time that a monitor reports. After a small backward step of the host's clock it runs slow until
 // they agree, because the nodes cannot tell such a step from the age of a frame or a resume token. It follows
 // any other step.
@@ -15,10 +18,13 @@ class SlewingClock {
 
   // Must run periodically. Two calls are needed before a step is slewed, and one to follow a large step back.
   void SampleHostClock();
+  // Continues the clock of an earlier process, which would have shown `wall_time` at `time`.
+  void RestoreTime(Timestamp time, WallTime wall_time);
   WallTime GetWallTime() const;
 
  private:
   const Scheduler& scheduler_;
+  const Timestamp start_time_ = scheduler_.GetNow();
   Timestamp sample_time_;
   // From the monotonic clock to the host's wall clock at `sample_time_`, and to the reported time.
   TimeDelta sampled_offset_ = TimeDelta::min();

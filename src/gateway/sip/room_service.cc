@@ -5,6 +5,7 @@
 #include "base/crypto/hmac.h"
 #include "base/hash.h"
 #include "call/protocol/pin_identity.h"
+#include "cluster/membership/cluster_clock.h"
 #include "gateway/sip/room_responses.h"
 #include "rtc/sip/sip_credentials.h"
 
@@ -131,14 +132,14 @@ std::optional<SipMessage> RoomService::AdmitInvite(const SipMessage& invite, con
   const std::optional<std::string> dialled_pin = ReadEntryAddress(invite);
   Result<JoinClaims> claims =
       dialled_pin ? JoinClaims()
-                  : AuthenticateInvite(invite, peer.address, token_key_, scheduler.GetWallTime());
+                  : AuthenticateInvite(invite, peer.address, token_key_, GetExternalTime(scheduler));
   if (!claims) {
     SipMessage response = CreateRefusal(invite, claims.GetError(), refusal_tag);
     if (response.status == 403) request_limiter_.RecordWrongSecret(invite, peer.address, scheduler.GetNow());
     if (response.status == 401)
-      response.AddHeader(
-          "WWW-Authenticate",
-          CreateDigestChallenge(invite, peer.address, token_key_.GetCurrentKey(), scheduler.GetWallTime()));
+      response.AddHeader("WWW-Authenticate",
+                         CreateDigestChallenge(invite, peer.address, token_key_.GetCurrentKey(),
+                                               GetExternalTime(scheduler)));
     context_.counters.Increment(response.status == 401 ? "sip_challenges" : "sip_authentication_failures");
     return response;
   }

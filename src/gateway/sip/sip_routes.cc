@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "cluster/membership/cluster_clock.h"
 #include "rtc/sip/sip_credentials.h"
 
 namespace ronde {
@@ -98,7 +99,7 @@ void AddSipRoutes(HttpRouter& router, Scheduler& scheduler, ShortPinStore& pin_s
       "POST", "/v1/sip/credentials",
       [&scheduler, token_key](const ApiRequest& api_request, const HttpResponder& responder) {
         const Result<SecretRequest> request =
-            ParseRequest(api_request, /*is_pin=*/false, scheduler.GetWallTime());
+            ParseRequest(api_request, /*is_pin=*/false, GetExternalTime(scheduler));
         const Result<SipCredentials> credentials =
             request ? CreateSipCredentials(request->claims, token_key.GetCurrentKey()) : request.GetError();
         if (!credentials) return responder(MakeErrorResponse(credentials.GetError()));

@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "base/crypto/hmac.h"
+#include "cluster/membership/cluster_clock.h"
 
 namespace ronde {
 namespace {
@@ -23,7 +24,7 @@ void WebhookSender::SendEvents(std::span<const WebhookEvent> events,
                                std::function<void(const Status&)> callback) {
   std::string body = fmt::format(R"({{"events":[{}]}})",
                                  fmt::join(events | std::views::transform(&WebhookEvent::text), ","));
-  std::string signature = CreateWebhookSignature(secret_, scheduler_.GetWallTime(), body);
+  std::string signature = CreateWebhookSignature(secret_, GetExternalTime(scheduler_), body);
   ++request_count_;
   transport_.PostJson(
       std::move(body), std::move(signature),

@@ -1,0 +1,89 @@
+#include <fmt/format.h>
+
+#include "base/auth/tokens.h"
+#include "testing/known_issue.h"
+#include "tests/integration/api_test_support.h"
+
+namespace ronde::tools {
+namespace {
+
+class ClockStepTest : public ApiTest {
+ protected:
+  // Each monitor restarts with its step, one at a time. The control hosts have the addresses 10.0.0.2
+  // to 10.0.0.6.
+  void StepControlHostClocks(TimeDelta step) {
+    for (int index = 0; index < 5; ++index) {
+      cluster_.KillControlHost(index);
+      world_.FindHost(*SocketAddress::Parse(fmt::format("10.0.0.{}:1", index + 2)))->StepWallClock(step);
+      ASSERT_TRUE(cluster_.RestartControlHost(index));
+      world_.RunFor(1s);
+    }
+  }
+  ScriptedParticipant& JoinWithLifetime(TimeDelta token_lifetime) {
+    ScriptedParticipant& host =
+        participants_.emplace_back(client_host_, cluster_.GetEndpoints(), "call", "host");
+    JoinClaims claims{
+        .call_id = "call", .identity = "host", .expiry_time = client_host_.GetWallTime() + token_lifetime};
+    claims.can_record = true;
+    host.join_token = CreateJoinToken(claims, cluster_.GetEndpoints().keys.token_key);
+    host.Connect(1);
+    world_.RunFor(1s);
+    return host;
+  }
+  bool IsNextMeetingRecorded(TimeDelta step) {
+    ScriptedParticipant& alice = Join("alice", 0);
+    RequestJson("POST", "/v1/recordings", R"({"call_id": "call"})");
+    world_.RunFor(3s);
+    StepControlHostClocks(step);
+    alice.SendMessage(R"({"type": "leave"})");
+    world_.RunFor(20s);
+    const ScriptedParticipant& stranger = Join("stranger", 1);
+    world_.RunFor(3s);
+    return stranger.FindLastMessage("call").at("recording").as_bool();
+  }
+};
+
+TEST_F(ClockStepTest, DoesNotRecordTheNextMeeting) { EXPECT_FALSE(IsNextMeetingRecorded(-60s)); }
+
+TEST_F(ClockStepTest, KnownIssueDoesNotRecordTheNextMeetingAfterALargeStep) {
+  ExpectKnownIssue("CORE-71", !IsNextMeetingRecorded(-1h));
+}
+
+TEST_F(ClockStepTest, RestartedNodeKeepsASessionFromBeforeTheReadmissionRemoved) {
+  ScriptedParticipant& alice = Join("alice", 1);
+  StepControlHostClocks(-60s);
+  cluster_.KillNode(api_node_index_);
+  ASSERT_TRUE(cluster_.RestartNode(api_node_index_, EventDisk::kKept));
+  ASSERT_TRUE(cluster_.WaitUntilReady());
+  world_.RunFor(3s);
+  RequestJson("POST", "/v1/calls/call/participants/alice/remove");
+  EXPECT_EQ(WaitForEviction(alice), "removed");
+  RequestJson("POST", "/v1/calls/call/participants/alice/readmit");
+  alice.Connect(2);
+  EXPECT_EQ(WaitForEviction(alice), "removed");
+}
+
+TEST_F(ClockStepTest, NewJoinReplacesTheOldOne) {
+  ScriptedParticipant& alice = Join("alice", 0);
+  StepControlHostClocks(-60s);
+  const ScriptedParticipant& rejoin = Join("alice", 1);
+  WaitForEviction(alice);
+  EXPECT_TRUE(rejoin.IsInCall());
+}
+
+TEST_F(ClockStepTest, ParticipantsStartRecordsTheCurrentMeeting) {
+  ScriptedParticipant& host = JoinWithLifetime(1h);
+  StepControlHostClocks(-60s);
+  host.SendMessage(R"({"type": "recording", "enabled": true})");
+  world_.RunFor(5s);
+  EXPECT_EQ(host.FindLastMessage("call").at("recording"), true);
+}
+
+TEST_F(ClockStepTest, TokensExpireByTheCorrectedClocks) {
+  StepControlHostClocks(-60s);
+  EXPECT_TRUE(JoinWithLifetime(-55s).IsInCall());
+  EXPECT_FALSE(JoinWithLifetime(-62s).IsInCall());
+}
+
+}  // namespace
+}  // namespace ronde::tools
