@@ -86,6 +86,20 @@ TEST_F(WriterBufferTest, SavesTailOfKilledWriterWhoseSuccessorIsLate) {
   EXPECT_LE(kill_time - timeline.gaps[0].start_time, 534ms);
 }
 
+TEST_F(WriterBufferTest, SavesBacklogWhoseCaptureTimesLeadTheClusterClock) {
+  cluster.StepWallClocks(-30s);
+  SetStorageFault(true);
+  world.RunFor(20s);
+  cluster.KillNode(writer);
+  const CaptureTime kill_time = GetCaptureTime() + 30s;
+  SetStorageFault(false);
+  cluster.StartEncoder(spare, id);
+  world.RunFor(10s);
+  const RecordingTimeline timeline = StopAndCheckRecording();
+  ASSERT_THAT(GetGapReasons(timeline), testing::ElementsAre(GapReason::kWriterFailed));
+  EXPECT_LE(kill_time - timeline.gaps[0].start_time, 534ms);
+}
+
 TEST_F(WriterBufferTest, LosesNothingWhenWritersChangeDuringStorageFault) {
   SetStorageFault(true);
   for (const size_t next_writer : {spare, reader}) {

@@ -479,8 +479,12 @@ Task<std::vector<Segment>> RecoverUnsavedTails(RecordingContext& context, Stored
     if (!last_segment) break;
     saved_end_time = std::max(saved_end_time, last_segment->end_time);
     tails[index].EraseSavedFrames(saved_end_time);
-    std::vector<Segment> tail_segments = AssembleTail(
-        std::move(tails[index]), CaptureTime(record.ledgers[number + 1].open_time.time_since_epoch()));
+    // A writer that was fenced while it ran overlaps its successor. A revoked one does not, but its capture
+    // times can lead the cluster clock, since they follow no step or slew.
+    const CaptureTime end_time = context.membership.IsRevoked(record.ledgers[number].writer)
+                                     ? CaptureTime::max()
+                                     : CaptureTime(record.ledgers[number + 1].open_time.time_since_epoch());
+    std::vector<Segment> tail_segments = AssembleTail(std::move(tails[index]), end_time);
     for (Segment& segment : tail_segments) segment.info.skipped_ledger_count = static_cast<uint8_t>(index);
     segments.insert(segments.begin(), std::move_iterator(tail_segments.begin()),
                     std::move_iterator(tail_segments.end()));
