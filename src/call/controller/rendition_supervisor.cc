@@ -21,6 +21,8 @@ constexpr TimeDelta kRefusalRetryInterval = 400ms;
 constexpr TimeDelta kErrorRetryInterval = 50ms;
 // Once recordings have taken every slot, the others are refused without further delay.
 constexpr TimeDelta kReservationPollInterval = 100ms;
+// A recording asks for a successor once per refresh, and may lose its first choice to another recording.
+constexpr TimeDelta kHandoverYieldDuration = 3 * kRefreshInterval;
 // Bounds the requests of one placement when many controllers compete for the last slots.
 constexpr size_t kMaxCandidates = 8;
 
@@ -90,7 +92,7 @@ void RenditionSupervisor::RequestHandover() {
   if (!successor_ || membership.FindNode(*successor_) == nullptr) {
     const std::vector<NodeId> candidates =
         RankCandidates(ListPlacementNodes(membership, specification_->content.tiles));
-    if (candidates.empty()) return;
+    if (!AdmitHandover(/*has_free_slot=*/!candidates.empty())) return;
     successor_ = candidates.front();
   }
   StartRenditionRequest request = CreateRequest();
@@ -98,6 +100,15 @@ void RenditionSupervisor::RequestHandover() {
   context_.messenger.Call(
       *successor_, request, kHandoverTimeout,
       handover_guard_.Bind(std::bind_front(&RenditionSupervisor::HandleHandoverResponse, this, *successor_)));
+}
+
+bool RenditionSupervisor::AdmitHandover(bool has_free_slot) {
+  if (specification_->recording_id) return has_free_slot;
+  const Timestamp now = context_.scheduler.GetNow();
+  // Without a free slot, a refused recording may be waiting for the next one too.
+  if (!has_free_slot || (!handover_time_ && HasHandoverShortage(context_.membership)))
+    handover_time_ = now + kHandoverYieldDuration;
+  return now >= handover_time_.value_or(now);
 }
 
 void RenditionSupervisor::HandleHandoverResponse(NodeId node_id,
@@ -255,6 +266,7 @@ void RenditionSupervisor::SetLocation(const StreamLocation& location) {
   successor_.reset();
   handover_guard_.CancelCallbacks();
   failover_time_.reset();
+  handover_time_.reset();
   refusal_.reset();
   on_status_changed_();
 }

@@ -57,6 +57,8 @@ class RenditionSupervisor {
   StartRenditionRequest CreateRequest() const;
   // Starts or updates a successor while the rendition's node is draining or detached.
   void RequestHandover();
+  // Returns whether a successor may take a slot now. In a shortage, recordings get a head start.
+  bool AdmitHandover(bool has_free_slot);
   void HandleHandoverResponse(NodeId node_id, const Result<StartRenditionResponse>& response);
   void HandleResponse(const Result<StartRenditionResponse>& response);
   void SetLocation(const StreamLocation& location);
@@ -90,6 +92,7 @@ class RenditionSupervisor {
   bool is_known_to_be_stopped_ = false;
   // When a failover may place the rendition, after those of a higher priority.
   std::optional<Timestamp> failover_time_;
+  std::optional<Timestamp> handover_time_;   // The same for a handover.
   std::optional<Timestamp> free_slot_time_;  // Since when each retry has seen a free slot.
   Timer timer_;
   CallbackGuard guard_;

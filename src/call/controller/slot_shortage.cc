@@ -1,5 +1,7 @@
 #include "call/controller/slot_shortage.h"
 
+#include "pipeline/encoding/placement_nodes.h"
+
 namespace ronde {
 namespace {
 
@@ -36,6 +38,17 @@ void SlotShortage::CompareSlots() {
   }
   if (revoked_node_count_ * used_count > (total_count - used_count) * std::ssize(nodes))
     reservation_end_time_ = first_revocation_time_ + kReservationDuration;
+}
+
+bool HasHandoverShortage(const Membership& membership) {
+  int64_t missing_count = 0;
+  for (const NodeRecord& node : membership.GetLiveNodes()) {
+    if (membership.IsUnschedulable(node.identity.id))
+      missing_count += membership.GetLoad(node.identity.id).slots_used;
+  }
+  for (const PlacementNode& node : ListPlacementNodes(membership, {}))
+    missing_count -= std::max(node.slots_total - node.slots_used, 0);
+  return missing_count > 0;
 }
 
 }  // namespace ronde

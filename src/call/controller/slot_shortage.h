@@ -28,4 +28,7 @@ class SlotShortage {
   Registration membership_observer_;
 };
 
+// Whether the draining and detached nodes have more renditions than the other nodes have free slots.
+bool HasHandoverShortage(const Membership& membership);
+
 }  // namespace ronde
