@@ -69,7 +69,7 @@ TEST(ClusterClockTest, SlewsASmallBackwardStepOfAllMonitors) {
   EXPECT_LT(MeasureClockError(cluster, 0), 5ms);
 }
 
-TEST(ClusterClockTest, KnownIssueSlewSurvivesARestartOfTheMonitors) {
+TEST(ClusterClockTest, SlewSurvivesARestartOfTheMonitors) {
   MembershipTestCluster cluster(3);
   cluster.RunFor(1s);
   for (auto& monitor : cluster.monitors) monitor.host.StepWallClock(-3s);
@@ -80,7 +80,7 @@ TEST(ClusterClockTest, KnownIssueSlewSurvivesARestartOfTheMonitors) {
     cluster.StartMonitor(index);
   }
   cluster.RunFor(1s);
-  ExpectKnownIssue("2.13", cluster.nodes[0].agent->GetClusterClock().GetWallTime() > previous_time);
+  EXPECT_GT(cluster.nodes[0].agent->GetClusterClock().GetWallTime(), previous_time);
 }
 
 }  // namespace
