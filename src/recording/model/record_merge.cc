@@ -29,8 +29,10 @@ bool MergeLedger(const Ledger& copy, Ledger& ledger) {
   if (copy.epoch != ledger.epoch || (copy.writer == NodeIdentity() && ledger.writer != copy.writer))
     return false;
   const bool is_longer = copy.GetSealedCount() > ledger.GetSealedCount();
-  const bool is_closed_later =
-      copy.IsFinal() && !ledger.IsFinal() && copy.GetSealedCount() >= ledger.GetSealedCount();
+  // After a restore, a recovery can close a ledger that its writer had finished after the backup.
+  const bool replaces_recovery = copy.state == LedgerState::kFinished && ledger.HasFailed();
+  const bool is_closed_later = copy.IsFinal() && (!ledger.IsFinal() || replaces_recovery) &&
+                               copy.GetSealedCount() >= ledger.GetSealedCount();
   if (!is_longer && !is_closed_later) return false;
   for (const Fragment& fragment : copy.fragments) ledger.ExtendFragments(fragment);
   std::vector<Fragment> fragments = std::move(ledger.fragments);

@@ -120,6 +120,85 @@ Task<Status> ConfirmAbsence(RecordingContext& context, RecordingId recording_id)
                               recording_id)};
 }
 
+struct RestoreState {
+  TimeDelta age;
+  // Without the decommissioned ones.
+  std::set<NodeId> known_nodes;
+};
+
+Task<Result<RestoreState>> ReadRestoreState(RecordingContext& context) {
+  MetadataTransaction transaction;
+  transaction.reads = {{GetRestoreTimeKey(context.GetClusterGeneration())},
+                       {std::string(kKnownNodePrefix), true}};
+  const Result<MetadataResponse> response = co_await context.catalog.ExecuteTransaction(transaction);
+  if (!response) co_return response.GetError();
+  RestoreState state{context.scheduler.GetNow() - context.start_time};
+  for (const MetadataEntry& entry : response->reads.at(0)) {
+    if (const Result<RestoreTime> record = RestoreFormat::Decode(entry.value, entry.key))
+      state.age = std::max(state.age, context.scheduler.GetWallTime() - record->start_time);
+  }
+  for (const MetadataEntry& entry : response->reads.at(1)) {
+    const Result<KnownNode> node = DecodeKnownNode(entry);
+    if (node && node->exit != NodeExit::kDecommissioned) state.known_nodes.insert(node->record.identity.id);
+  }
+  co_return state;
+}
+
+// Fails while a segment is only on nodes that its fragment does not name, and makes them repair it.
+Task<Status> ConfirmReplicas(RecordingContext& context, StoredRecording recording) {
+  const RecordingRecord& record = recording.record;
+  for (uint32_t number = 0; number < record.ledgers.size(); ++number) {
+    const LedgerId ledger_id = record.GetLedgerId(recording.id, number);
+    for (const Fragment& fragment : record.ledgers[number].fragments) {
+      std::vector<NodeId> nodes = fragment.nodes;
+      std::ranges::set_difference(record.storage_nodes, fragment.nodes, std::back_inserter(nodes));
+      if (fragment.nodes.empty() || nodes == fragment.nodes) continue;
+      SegmentListing segments;
+      for (size_t index = 0;
+           index < nodes.size() && segments.size() < fragment.end_index - fragment.begin_index; ++index) {
+        Result<SegmentListing> listing = co_await ListDurableSegments(
+            context, ledger_id, fragment.begin_index, fragment.end_index, nodes[index]);
+        const size_t previous_count = segments.size();
+        if (listing) segments.merge(*listing);
+        if (index < fragment.nodes.size() || segments.size() == previous_count) continue;
+        context.messenger.Send(nodes[index], CheckRecordingMessage{recording.id});
+        co_return Error{
+            ErrorCode::kUnavailable,
+            fmt::format("segments of recording_id={} were moved after the backup, and await repair",
+                        recording.id)};
+      }
+    }
+  }
+  co_return kOk;
+}
+
+// A recording that had stopped at the backup may since have been finished, moved, uploaded or deleted.
+Task<Status> ConfirmStoppedRecording(RecordingContext& context, StoredRecording recording) {
+  const ReadRecordCopyRequest request{recording.id};
+  std::set<NodeId> nodes = ListLiveNodeIds(context);
+  nodes.insert(recording.record.storage_nodes.begin(), recording.record.storage_nodes.end());
+  const CollectedCopies collected = co_await CollectRecordCopies(context, request, nodes);
+  const RecordingCatalog::Mutation merge_copies = [&](RecordingRecord& record) -> Result<Change> {
+    bool has_changed = false;
+    for (const auto& entry : collected.copies) has_changed |= MergeRecord(entry.second, record);
+    return has_changed ? Change::kWrite : Change::kNone;
+  };
+  const Result<StoredRecording> stored = co_await context.catalog.UpdateRecording(recording.id, merge_copies);
+  if (!stored) co_return stored.GetError();
+  const Status status = co_await ConfirmReplicas(context, *stored);
+  if (!status || MayAwaitRegistrations(context) || collected.failed_nodes.size() >= kReplicaCount)
+    co_return status;
+  // Later reads then skip the comparison.
+  const RecordingCatalog::Mutation set_generation = [&](RecordingRecord& record) -> Result<Change> {
+    if (record.deletion_time || record.cluster_generation >= context.GetClusterGeneration())
+      return Change::kNone;
+    record.cluster_generation = context.GetClusterGeneration();
+    return Change::kWrite;
+  };
+  std::ignore = co_await context.catalog.UpdateRecording(recording.id, set_generation);
+  co_return kOk;
+}
+
 }  // namespace
 
 Task<Result<ReconciledRecording>> ReconcileWithLocalFiles(RecordingContext& context, LocalFiles files,
@@ -233,24 +312,11 @@ Task<Result<StoredRecording>> UpdateConfirmedRecording(RecordingContext& context
 
 Task<bool> IsCatalogComplete(RecordingContext& context) {
   if (!MayFollowRestore(context, kConfirmationTimeout)) co_return true;
-  MetadataTransaction transaction;
-  transaction.reads = {{GetRestoreTimeKey(context.GetClusterGeneration())},
-                       {std::string(kKnownNodePrefix), true}};
-  const Result<MetadataResponse> response = co_await context.catalog.ExecuteTransaction(transaction);
-  if (!response) co_return false;
-  TimeDelta restore_age = context.scheduler.GetNow() - context.start_time;
-  for (const MetadataEntry& entry : response->reads.at(0)) {
-    if (const Result<RestoreTime> record = RestoreFormat::Decode(entry.value, entry.key))
-      restore_age = std::max(restore_age, context.scheduler.GetWallTime() - record->start_time);
-  }
-  if (restore_age < kRegistrationTimeout) co_return false;
-  if (restore_age >= kConfirmationTimeout) co_return true;
+  const Result<RestoreState> restore = co_await ReadRestoreState(context);
+  if (!restore || restore->age < kRegistrationTimeout) co_return false;
+  if (restore->age >= kConfirmationTimeout) co_return true;
 
-  std::set<NodeId> absent_nodes;
-  for (const MetadataEntry& entry : response->reads.at(1)) {
-    const Result<KnownNode> node = DecodeKnownNode(entry);
-    if (node && node->exit != NodeExit::kDecommissioned) absent_nodes.insert(node->record.identity.id);
-  }
+  std::set<NodeId> absent_nodes = restore->known_nodes;
   std::vector<std::pair<NodeId, Task<Result<bool>>>> calls;
   for (const NodeId node_id : ListLiveNodeIds(context)) {
     absent_nodes.insert(node_id);
@@ -264,12 +330,44 @@ Task<bool> IsCatalogComplete(RecordingContext& context) {
   co_return absent_nodes.size() < kReplicaCount;
 }
 
+Task<CallMerge> MergeCallRecordings(RecordingContext& context, CallId call_id) {
+  if (!MayFollowRestore(context, kConfirmationTimeout)) co_return CallMerge::kComplete;
+  const Result<RestoreState> restore = co_await ReadRestoreState(context);
+  if (!restore) co_return CallMerge::kPending;
+  if (restore->age >= kConfirmationTimeout) co_return CallMerge::kComplete;
+
+  const std::set<NodeId> live_nodes = ListLiveNodeIds(context);
+  std::set<NodeId> nodes = restore->known_nodes;
+  Channel<Result<bool>> answers;
+  for (const NodeId node_id : live_nodes) {
+    nodes.insert(node_id);
+    context.messenger.Call(node_id, MergeCallRequest{call_id}, kStoreTimeout, answers.CreateCallback());
+  }
+  // Each start is on three disks, so two answers are not awaited.
+  size_t absent_count = nodes.size();
+  for (size_t answer_count = 0; answer_count < live_nodes.size(); ++answer_count) {
+    const Result<bool> is_merged = co_await answers.Receive();
+    if (is_merged && !*is_merged) co_return CallMerge::kPending;
+    if (is_merged && --absent_count < kReplicaCount) co_return CallMerge::kComplete;
+  }
+  co_return restore->age < kRegistrationTimeout ? CallMerge::kPending : CallMerge::kOverdue;
+}
+
+Error CreateUnmergedCallError(const CallId& call_id) {
+  return {
+      ErrorCode::kUnavailable,
+      fmt::format("a node may still add an active recording of call_id={} to the restored catalog", call_id)};
+}
+
 Task<Status> ConfirmBeforeRead(RecordingContext& context, RecordingId recording_id) {
   if (!MayFollowRestore(context, kConfirmationTimeout)) co_return kOk;
   Result<StoredRecording> stored = co_await context.catalog.ReadRecording(recording_id);
   if (!stored && stored.GetError().code == ErrorCode::kNotFound)
     co_return co_await ConfirmAbsence(context, recording_id);
   if (!stored) co_return stored.GetError();
+  if (const RecordingRecord& record = stored->record;
+      record.stop_time && !record.deletion_time && record.cluster_generation < context.GetClusterGeneration())
+    co_return co_await ConfirmStoppedRecording(context, *stored);
   // Later, an unconfirmed record gets a save fault, which the timeline shows as a gap.
   const bool is_unmarked = MayFollowRestore(context, kShortRegistrationTimeout);
   stored = co_await ConfirmGeneration(context, *stored);

@@ -47,8 +47,19 @@ Task<Result<StoredRecording>> UpdateConfirmedRecording(RecordingContext& context
 // catalog.
 Task<bool> IsCatalogComplete(RecordingContext& context);
 
-// Precedes a client's read. It fails if a restore may have removed the recording from the catalog, or
-// segments whose absence no gap marks.
+enum class CallMerge : uint8_t {
+  kComplete,
+  kPending,  // A disk may still have an active recording that the catalog lacks.
+  kOverdue,  // Likewise, but only on nodes that have missed the registration timeout.
+};
+
+// Precedes a request by call ID. After a recent restore, it makes the nodes insert the call's active
+// recording.
+Task<CallMerge> MergeCallRecordings(RecordingContext& context, CallId call_id);
+Error CreateUnmergedCallError(const CallId& call_id);
+
+// Precedes a client's read. It fails if a restore may have removed the recording from the catalog, the
+// location of its segments, or segments whose absence no gap marks.
 Task<Status> ConfirmBeforeRead(RecordingContext& context, RecordingId recording_id);
 
 }  // namespace ronde

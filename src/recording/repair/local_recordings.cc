@@ -27,6 +27,10 @@ LocalRecordings::LocalRecordings(RepairContext& context, LedgerFiles& ledger_fil
           [this](const MessageSender&, const QueryMergeRequest&, const auto& responder) {
             responder(has_listed_disk_ && has_listed_copies_ && unmerged_ids_.empty());
           })),
+      call_handler_(context_.messenger.RegisterRequestHandler<MergeCallRequest>(
+          [this](const MessageSender&, const MergeCallRequest& request, const auto& responder) {
+            tasks_.AddTask(MergeActiveRecordings(request.call_id), responder);
+          })),
       files_handler_(context_.messenger.RegisterRequestHandler<QueryFilesRequest>(
           [this](const MessageSender&, const QueryFilesRequest& request, const auto& responder) {
             tasks_.AddTask(HasFiles(request.recording_id), responder);
@@ -58,6 +62,26 @@ Task<Result<bool>> LocalRecordings::HasFiles(RecordingId recording_id) {
   const Result<std::optional<RecordCopy>> copy = co_await record_files_.ReadCopy(recording_id);
   if (!copy) co_return copy.GetError();
   co_return entries_.contains(recording_id) || (*copy && !(*copy)->record.deletion_time);
+}
+
+Task<Result<bool>> LocalRecordings::MergeActiveRecordings(CallId call_id) {
+  if (!has_listed_copies_) co_return Error{ErrorCode::kUnavailable, "the disk is not listed yet"};
+  std::vector<RecordingId> recording_ids;
+  for (auto id = unmerged_ids_.lower_bound(call_id); id != unmerged_ids_.end() && id->starts_with(call_id);
+       ++id) {
+    if (const auto parsed_id = ParseCallId(*id); parsed_id && *parsed_id == call_id)
+      recording_ids.push_back(*id);
+  }
+  for (const RecordingId& recording_id : recording_ids) {
+    const Result<std::optional<RecordCopy>> copy = co_await record_files_.ReadCopy(recording_id);
+    if (!copy) co_return copy.GetError();
+    if (!*copy || (*copy)->record.stop_time) continue;
+    const Result<StoredRecording> stored = co_await context_.catalog.ReadRecording(recording_id);
+    if (stored) continue;
+    const Result<ReconciledRecording> recording = co_await ReconcileRecording(recording_id, stored);
+    if (!recording) co_return false;
+  }
+  co_return true;
 }
 
 bool LocalRecordings::AddLedger(const LedgerId& ledger_id, const std::vector<NodeId>& nodes) {

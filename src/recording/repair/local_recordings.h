@@ -59,6 +59,7 @@ class LocalRecordings {
   Task<Result<std::vector<RecordCopy>>> ListCopiesWithoutLedgers();
   Task<Result<std::optional<RecordingRecord>>> ReadRecordCopy(ReadRecordCopyRequest request);
   Task<Result<bool>> HasFiles(RecordingId recording_id);
+  Task<Result<bool>> MergeActiveRecordings(CallId call_id);
   Task<Status> RemoveDeletedLedgers(std::set<LedgerId> ledger_ids);
 
   RepairContext& repair_context_;
@@ -74,6 +75,7 @@ class LocalRecordings {
   // Their files may predate a restore, and have not been compared with the catalog.
   std::set<RecordingId> unmerged_ids_;
   Registration merge_handler_;
+  Registration call_handler_;
   Registration files_handler_;
   Registration copy_handler_;
   TaskSet tasks_;

@@ -27,6 +27,33 @@ Task<Status> RecordOutcome(RecordingContext& context, RecordingId recording_id, 
   co_return kOk;
 }
 
+// A restarted node lists its corrupt copies until it has read them again. Fails unless each segment that
+// no node could read is among the `lost_count` that the listings showed.
+Task<Status> ConfirmLostCount(RecordingContext& context, RecordingId recording_id, uint32_t lost_count) {
+  const Result<StoredRecording> stored = co_await context.catalog.ReadRecording(recording_id);
+  if (!stored) co_return stored.GetError();
+  uint32_t unreadable_count = 0;
+  for (uint32_t number = 0; number < stored->record.ledgers.size(); ++number) {
+    ReadSegmentRequest request{.ledger_id = stored->record.GetLedgerId(recording_id, number),
+                               .should_omit_data = true};
+    for (const Fragment& fragment : stored->record.ledgers[number].fragments) {
+      for (request.index = fragment.begin_index; request.index < fragment.end_index; ++request.index) {
+        bool is_readable = fragment.nodes.empty();
+        for (const NodeId node_id : fragment.nodes) {
+          const Result<Segment> segment = co_await context.CallNode(node_id, request, kStoreTimeout);
+          is_readable = segment.IsOk();
+          if (is_readable) break;
+          if (segment.GetError().code == ErrorCode::kTimeout) co_return segment.GetError();
+        }
+        unreadable_count += is_readable ? 0 : 1;
+      }
+    }
+  }
+  if (unreadable_count <= lost_count) co_return kOk;
+  co_return Error{ErrorCode::kDataCorrupted,
+                  fmt::format("unreadable_count={} exceeds lost_count={}", unreadable_count, lost_count)};
+}
+
 }  // namespace
 
 std::set<NodeId> ListInvolvedNodes(const RecordingRecord& record) {
@@ -92,6 +119,11 @@ Task<RepairResult> RepairRecording(RepairContext& repair_context, StoredRecordin
   }
   if (has_failed) context.counters.Increment("recording_repair_failures");
   if (has_failed) lost_count = std::max(lost_count, record->lost_segment_count);
+  if (is_complete && lost_count < record->lost_segment_count) {
+    const Status status = co_await ConfirmLostCount(context, recording.id, lost_count);
+    is_complete = status.IsOk();
+    result.is_healthy &= is_complete;
+  }
   const bool has_failed_repair =
       has_failed && result.reporting_node && (options.is_retry || record->has_failed_repair);
   if (is_complete && !record->AreReplicasDropped() &&

@@ -72,9 +72,20 @@ Task<Result<RecordingSummary>> StopRecording(RecordingContext& context, Recordin
 
 Task<Status> StopCallRecording(RecordingContext& context, StopRequest request,
                                std::function<void()> on_stored) {
+  // The call's settings store an end, which therefore also stops a recording that is inserted later.
+  CallMerge merge = CallMerge::kComplete;
+  if (!request.end_version) merge = co_await MergeCallRecordings(context, request.call_id);
   const Result<ActiveRecording> active =
       co_await context.catalog.FindActiveRecording(request.call_id, FenceAccess::kWrite);
   if (!active) co_return active.GetError();
+  if (merge != CallMerge::kComplete) {
+    if (!active->id) co_return CreateUnmergedCallError(request.call_id);
+    // The recording in the backup may have stopped, and have a successor.
+    Result<StoredRecording> stored = co_await context.catalog.ReadRecording(*active->id);
+    if (stored) stored = co_await ConfirmGeneration(context, *stored);
+    if (!stored) co_return stored.GetError();
+    if (stored->record.stop_time) co_return CreateUnmergedCallError(request.call_id);
+  }
   if (!active->id) co_return kOk;
   const bool is_later = request.time && GetCreationTime(*active->id) > *request.time;
   // The time of an end precedes its write, and a start between the two has not seen it.

@@ -153,6 +153,23 @@ TEST_F(RecordingHealthTest, ReportsEachCorruptCopyOnce) {
   EXPECT_THAT(cluster.GetCounter("recording_corrupt_reads"), testing::AllOf(testing::Ge(3), testing::Le(6)));
 }
 
+TEST_F(RecordingHealthTest, StaysDamagedWhenAllReplicasRestartTogether) {
+  world.RunFor(200s);
+  StopAndCheckRecording();
+  const std::string file_name = id + ".0.1.segments";
+  // The scrub reaches the last segment after the check at start.
+  const size_t offset = cluster.ReadLedgerFiles(replicas[0]).at(file_name).size() - 1;
+  for (const size_t replica : replicas) cluster.GetDisk(replica).CorruptByte(file_name, offset);
+  world.RunFor(60s);
+  ExpectHealth(RecordingHealth::kDamaged);
+  for (const size_t replica : replicas) cluster.RestartNode(replica);
+  for (int poll_count = 0; poll_count < 50; ++poll_count) {
+    world.RunFor(100ms);
+    ASSERT_EQ(GetListedSummary().health, RecordingHealth::kDamaged);
+  }
+  EXPECT_THAT(GetGapReasons(GetTimeline()), ElementsAre(GapReason::kNoReadableCopy));
+}
+
 TEST_F(RecordingHealthTest, CountsRecordingWhileAllReplicasAreDown) {
   StopAndCheckRecording();
   for (const size_t replica : replicas) cluster.KillNode(replica);

@@ -172,14 +172,17 @@ void RecordingService::FindActiveRecording(const CallId& call_id,
 
 Task<Result<ActiveRecord>> RecordingService::ReadActiveRecord(CallId call_id) {
   RecordingContext& context = components_->context;
+  const CallMerge merge = co_await MergeCallRecordings(context, call_id);
   const Result<ActiveRecording> active = co_await context.catalog.FindActiveRecording(call_id);
   if (!active) co_return active.GetError();
-  if (!active->id) co_return ActiveRecord{.revision = active->revision};
-  Result<StoredRecording> stored = co_await context.catalog.ReadRecording(*active->id);
-  if (stored) stored = co_await ConfirmGeneration(context, *stored);
-  if (!stored) co_return stored.GetError();
-  if (stored->record.stop_time) co_return ActiveRecord{.revision = active->revision};
-  co_return ActiveRecord{*stored, stored->revision};
+  if (active->id) {
+    Result<StoredRecording> stored = co_await context.catalog.ReadRecording(*active->id);
+    if (stored) stored = co_await ConfirmGeneration(context, *stored);
+    if (!stored) co_return stored.GetError();
+    if (!stored->record.stop_time) co_return ActiveRecord{*stored, stored->revision};
+  }
+  if (merge == CallMerge::kPending) co_return CreateUnmergedCallError(call_id);
+  co_return ActiveRecord{.revision = active->revision};
 }
 
 Task<Result<StoredRecording>> RecordingService::UpdateRecord(RecordingId recording_id,

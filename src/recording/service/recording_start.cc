@@ -115,6 +115,7 @@ Task<Result<StoredRecording>> StartRecording(RecordingContext& context, MeetingQ
   const Timestamp deadline = context.scheduler.GetNow() + kStartTimeout - age;
   std::optional<LatestStops> initial_stops;
   for (Backoff backoff(kRetryPolicy); context.scheduler.GetNow() < deadline;) {
+    const CallMerge merge = co_await MergeCallRecordings(context, call_id);
     WallTime now = context.scheduler.GetWallTime();
     const Task<Result<std::optional<WallTime>>> end_time_read = ReadCallEndTime(queries, request);
     const Result<ActiveRecording> active =
@@ -130,6 +131,8 @@ Task<Result<StoredRecording>> StartRecording(RecordingContext& context, MeetingQ
       if (!repeated) co_return repeated.GetError();
       if (*repeated && !(*repeated)->record.stop_time) co_return **repeated;
       if (*repeated) continue;
+    } else if (merge == CallMerge::kPending) {
+      co_return CreateUnmergedCallError(call_id);
     } else if (end_time) {
       const Status status = CheckForLaterStop(request, *initial_stops, {active->stop_markers, *end_time},
                                               context.scheduler.GetWallTime());

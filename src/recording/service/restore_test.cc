@@ -2,6 +2,7 @@
 #include "cluster/membership/restore_time.h"
 #include "recording/service/recording_test_support.h"
 #include "recording/store/ledger_files.h"
+#include "testing/known_issue.h"
 
 namespace ronde {
 namespace {
@@ -446,6 +447,93 @@ TEST_F(RestoreTest, RequestsAreUnavailableUntilLostRecordingHasReturned) {
   world.RunFor(20s);
   EXPECT_TRUE(CallService<std::monostate>(&RecordingService::DeleteRecording, id));
   ExpectDeleted(CreateRecordingId("unknown", {}, 1));
+}
+
+TEST_F(RestoreTest, StopByCallStopsRecordingThatTheBackupLacks) {
+  const RecordingId earlier_id = cluster.StartRecording(0);
+  backup = cluster.SaveBackup();
+  cluster.StopRecording(0, earlier_id);
+  RecordVideo(cluster.StartRecording(0));
+  cluster.RestoreBackup(backup);
+  world.RunFor(100ms);
+  cluster.GetService(0).StopCallRecording({"call"}, [](const Status& status) { EXPECT_TRUE(status); });
+  world.RunFor(20s);
+  EXPECT_FALSE(ReadActiveRecord()->recording);
+}
+
+TEST_F(RestoreTest, StopByCallIsUnavailableWhileAllHoldersAreAbsent) {
+  RecordVideo(cluster.StartRecording(0));
+  for (const size_t index : ListUsedNodes()) {
+    const MetadataWrite write = MakeKnownNodeWrite({cluster.GetNode(index).record});
+    backup.push_back({write.key, *write.value});
+    cluster.KillNode(index);
+  }
+  cluster.RestoreBackup(backup);
+  world.RunFor(60s);
+  Status status = kOk;
+  cluster.GetService(FindRunningNode()).StopCallRecording({"call"}, [&](const Status& result) {
+    status = result;
+  });
+  world.RunFor(5s);
+  EXPECT_FALSE(status);
+  cluster.StartRecording(FindRunningNode(), "other");
+}
+
+TEST_F(RestoreTest, RepeatedStartReturnsRecordingThatTheBackupLacks) {
+  const RecordingId id = cluster.StartRecording(0);
+  RecordVideo(id);
+  cluster.RestoreBackup(backup);
+  world.RunFor(100ms);
+  EXPECT_EQ(cluster.StartRecording(0), id);
+}
+
+TEST_F(RestoreTest, ControllerReadsRecordingThatTheBackupLacks) {
+  RecordVideo(cluster.StartRecording(0));
+  cluster.RestoreBackup(backup);
+  world.RunFor(100ms);
+  EXPECT_TRUE(ReadActiveRecord()->recording);
+}
+
+TEST_F(RestoreTest, FirstReadSeesDeletionOfRecordingThatHadStoppedAtTheBackup) {
+  const RecordingId id = CreateStoppedRecording().summary.id;
+  backup = cluster.SaveBackup();
+  DeleteRecording(id);
+  cluster.RestoreBackup(backup);
+  EXPECT_FALSE(CallService<std::monostate>(&RecordingService::CheckExistence, id));
+}
+
+TEST_F(RestoreTest, RequestsByCallWaitForAbsentHoldersThatTheBackupLacks) {
+  const RecordingId id = cluster.StartRecording(0);
+  RecordVideo(id);
+  for (const size_t index : ListUsedNodes()) cluster.KillNode(index);
+  cluster.RestoreBackup(backup);
+  world.RunFor(1s);
+  ExpectKnownIssue("OP-52", !ReadActiveRecord());
+}
+
+TEST_F(RestoreTest, SegmentsThatMovedAfterTheBackupAreNotReportedAsLost) {
+  const RecordingTimeline expected = CreateStoppedRecording();
+  backup = cluster.SaveBackup();
+  const std::vector<size_t> replicas = ListUsedNodes();
+  DecommissionNodes(replicas);
+  for (const size_t index : replicas) cluster.RestartNode(index);
+  cluster.RestoreBackup(backup);
+  world.RunFor(100ms);
+  if (const Result<RecordingTimeline> timeline = GetTimeline(expected.summary.id))
+    ExpectSegmentsKept(expected.segments, *timeline);
+  world.RunFor(10s);
+  ExpectRecordingKept(expected);
+}
+
+TEST_F(RestoreTest, FinishedLedgerReplacesRecoveryOfItsStateInTheBackup) {
+  const RecordingId id = CreateStoppedRecording().summary.id;
+  cluster.EditRecord(id, [](RecordingRecord& record) {
+    record.ledgers.at(0).state = LedgerState::kRecovered;
+    record.ledgers.at(0).end_time.reset();
+  });
+  cluster.RestoreBackup(cluster.SaveBackup());
+  world.RunFor(10s);
+  EXPECT_THAT(GetGapReasons(*GetTimeline(id)), testing::Not(testing::Contains(GapReason::kWriterFailed)));
 }
 
 TEST_F(RestoreTest, FirstTimelineHasLedgersThatTheBackupLacks) {
