@@ -76,3 +76,20 @@ the monitors' old votes ([3.3](known_3_3_node_without_lease_or_revocation.md)). 
 | `CallPlacementTest.SpreadsCallsByLoad` | Its former assertion, that none of four calls of four is on one node, fails for one call. The strategy draws nodes without regard to calls. `SpreadsCallsOfFourPhones` allows 8 such calls of 200, and has 2. |
 | The workloads of 5.6, 5.7 and 5.10 at 92365bde | They run unchanged as `substitute_after_slight_loss.toml`, `handshakes_hang_after_timeout.toml` and `handshakes_hang_after_unanswered_join.toml`. |
 | Seeds 710016327 (5.6), 730002969 (5.7), 530008175 (5.10) and 531001895 (5.12) | They pass, but are no regression tests. Their events are those of the open issues, and fail for 4, 9, 1 and 4 of the seeds 1 to 60, so an unrelated change can fail them. |
+
+## Changes after commit d02dd3ae
+
+Another model, which wrote none of them, reviewed these. No checker rule changed.
+
+| Test | Verdict |
+|---|---|
+| `WebhookServiceTest` | The join time of 1970 was wrong, but the 1.2 s limit no longer covered a first report, which names no meeting. Restored by `ReplacementInTimelyFirstReportIsNotDeferred`. |
+| `StaleViewTest.CallFailsOverWhileItsControllerIsCutFromStore` | Only the setup failed. Of seeds 1 to 24, five put the encoder on the controller's node, and five on the API's node, which the test then killed. With another API node and any placement, all 24 meet the limits. Restored as `LoneRoomFailsOverWhileItsControllerIsCutFromStore`. |
+| `soak.toml`, 407 keys instead of 87 | **Looser**, but 87 omitted the fences and stop markers: 80 × 5 + 7. The soak cannot show that those are bounded. Restored by `CatalogKeyCountTest`. |
+| `CallPlacementTest.SpreadsCallsOfFourPhones` | Added. Independent draws cannot guarantee the original zero. |
+| `SipBudgetTest` | As strict for slots, but it had checked the `Warning` of a 486. Restored in `SecurityTest`. |
+| Three `SipAdmissionTest`s | As strict: a CANCEL reaches the same `RefuseInvite`. |
+| `MixedReleaseUploadTest`, AUDIO-4, FIX-93, FIX-94, FIX-96, CORE-36, SIM-6 | Stricter: each former scenario must now pass. |
+| `OverloadTest` | Stricter than at d02dd3ae, and still looser than the original 1 s. |
+| The moved tests of FIX-74 and CORE-59 | They lost three preconditions: the meeting was recorded, its participant is connected, and no segment exists. Restored. |
+| `VideoPathTest` | The parameter 0 s is the former test. |

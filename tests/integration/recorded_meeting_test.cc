@@ -517,6 +517,7 @@ class PausedEdgeTest : public RecordedMeetingTest {
 TEST_F(PausedEdgeTest, LeaveDuringShortPauseDoesNotExtendMeeting) {
   ScriptedParticipant& alice = Join("alice", edge_index_);
   StartRecordingAndPause();
+  ASSERT_TRUE(IsToldOfRecording(alice));
   Leave(alice, 3500ms);
   EXPECT_FALSE(IsNewcomerRecordedAfterPause());
 }
@@ -534,6 +535,7 @@ TEST_F(PausedEdgeTest, ByeDuringShortPauseDoesNotExtendMeeting) {
 TEST_F(PausedEdgeTest, ReloadAtEndOfPauseContinuesMeeting) {
   ScriptedParticipant& alice = Join("alice", edge_index_);
   StartRecordingAndPause();
+  ASSERT_TRUE(IsToldOfRecording(alice));
   world_.RunFor(20s);
   Leave(alice);
   const ScriptedParticipant& reloaded = Join("alice", api_node_index_);
@@ -544,6 +546,7 @@ TEST_F(PausedEdgeTest, ReloadAtEndOfPauseContinuesMeeting) {
 TEST_F(PausedEdgeTest, LeaveThatIsReportedDuringNextMeetingIsNoLoss) {
   ScriptedParticipant& alice = Join("alice", edge_index_);
   StartRecordingAndPause();
+  ASSERT_TRUE(IsToldOfRecording(alice));
   Leave(alice, 20s);
   const ScriptedParticipant& newcomer = Join("newcomer", api_node_index_);
   ResumeEdge();
@@ -564,13 +567,16 @@ class MissingControllerTest : public RecordedMeetingTest {
     cluster_.KillNode(controller_index_);
     const std::string path = StartRecording();
     world_.RunFor(4s);
-    return GetField(path, "health");
+    json::value health = GetField(path, "health");
+    EXPECT_TRUE(GetField(path, "segments").as_array().empty());
+    return health;
   }
 };
 
 TEST_F(MissingControllerTest, RecordingOfOccupiedCallIsNotSaving) {
-  Join("alice", edge_index_);
+  const ScriptedParticipant& alice = Join("alice", edge_index_);
   EXPECT_EQ(StartRecordingAndGetHealth(), "not_saving");
+  ASSERT_TRUE(alice.IsInCall());
   const auto is_fault_event = [](const json::value& event) {
     return event.at("type") == "recording.not_saving";
   };

@@ -67,7 +67,9 @@ TEST_F(SecurityTest, WrongPinsBlockOnlyTheirCallAndAddress) {
   while (guess_count < 1000 && DialAs(room, "call*1234") == 403) ++guess_count;
   EXPECT_NEAR(guess_count, SipRequestLimiter::kWrongPinsPerCallAndClient.burst, 5);
   // The answer must not depend on the PIN, or guessing could continue.
-  EXPECT_EQ(room.Dial(0, "call").status, 486);
+  const SipMessage refusal = room.Dial(0, "call");
+  EXPECT_EQ(refusal.status, 486);
+  EXPECT_THAT(refusal.warning, testing::HasSubstr("PIN"));
   EXPECT_EQ(DialAs(room, "call"), 401);
   EXPECT_EQ(DialAs(room, "other*1234"), 403);
   EXPECT_EQ(AddRoom().Dial(0, "call").status, 200);

@@ -47,6 +47,14 @@ class StaleViewTest : public ApiTest {
     world_.RunFor(6s);
     return controller_index;
   }
+  void ExpectFailover(int controller_index, int encoder_index) {
+    SetCutFromStore(controller_index, true);
+    cluster_.KillNode(encoder_index);
+    world_.RunFor(300ms);
+    EXPECT_TRUE(WaitForFrames(2700ms));
+    world_.RunFor(2s);
+    EXPECT_NE(FindController(), controller_index);
+  }
 
   ScriptedRoom room_{world_, cluster_, std::string(kRoomSdp)};
 };
@@ -69,12 +77,16 @@ TEST_F(StaleViewTest, CallFailsOverWhileItsControllerIsCutFromStore) {
   DialRoom(edge_index);
   const int encoder_index = FindEncoder();
   ASSERT_NE(encoder_index, controller_index);
-  SetCutFromStore(controller_index, true);
-  cluster_.KillNode(encoder_index);
-  world_.RunFor(300ms);
-  EXPECT_TRUE(WaitForFrames(2700ms));
-  world_.RunFor(2s);
-  EXPECT_NE(FindController(), controller_index);
+  ExpectFailover(controller_index, encoder_index);
+}
+
+// The encoder's node may also be the room's or the controller's.
+TEST_F(StaleViewTest, LoneRoomFailsOverWhileItsControllerIsCutFromStore) {
+  const int controller_index = PrepareController();
+  DialRoom(SelectOtherNode({controller_index, api_node_index_}));
+  const int encoder_index = FindEncoder();
+  api_node_index_ = SelectOtherNode({controller_index, encoder_index});
+  ExpectFailover(controller_index, encoder_index);
 }
 
 TEST_F(StaleViewTest, CompositeStartsElsewhereWhenPreferredNodeIsCutFromStore) {

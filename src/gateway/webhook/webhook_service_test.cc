@@ -110,6 +110,19 @@ TEST_F(WebhookServiceTest, ReplacementIsDeliveredIfItsEdgeNeverReports) {
   EXPECT_THAT(leave_reasons_, testing::ElementsAre("replaced"));
 }
 
+// An edge's first report of a participant names no meeting.
+TEST_F(WebhookServiceTest, ReplacementInTimelyFirstReportIsNotDeferred) {
+  for (const uint64_t id : {1, 2}) {
+    Participant participant = CreateParticipant(id);
+    participant.meeting.reset();
+    participant.join_time = cluster_.GetNode(0).host.GetWallTime();
+    Report(0, {.call_id = "call", .participants = {participant}});
+    world_.RunFor(1200ms);
+    EXPECT_EQ(event_ids_by_type_["participant.joined"].size(), id);
+  }
+  EXPECT_THAT(leave_reasons_, testing::ElementsAre("replaced"));
+}
+
 TEST_F(WebhookServiceTest, WaitingReportsLargerThanOneMessageSurviveTwoTakeovers) {
   // The last node answers no fetch until the fourth one is the owner.
   for (size_t rank = 0; rank < 3; ++rank)
