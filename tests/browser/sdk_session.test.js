@@ -189,22 +189,17 @@ test("the SDK's session", async (context) => {
     assert.deepEqual(outcome, [1, 0]);
   });
 
-  await runCase("detects a silent node within two timer periods of a hidden tab", async () => {
+  await runCase("detects a silent node in a hidden tab whose timers do not run", async () => {
     await client.evaluate(async () => {
-      const { setInterval } = window;
-      const callbacks = [];
-      window.setInterval = (callback) => void callbacks.push(callback);
-      await node.join();
-      window.setInterval = setInterval;
+      const { setInterval, setTimeout } = window;
+      node.restoreTimers = () => Object.assign(window, { setInterval, setTimeout }) && delete document.hidden;
       Object.defineProperty(document, "hidden", { value: true, configurable: true });
-      node.onPing = () => {};
-      for (let count = 0; count < 2; ++count) {
-        await node.sleep(1000);
-        for (const callback of callbacks) callback();
-      }
-      delete document.hidden;
+      window.setInterval = () => {};
+      await node.join();
+      // This also stops the mock node's pongs.
+      window.setTimeout = () => {};
     });
-    await client.waitForEvent("reconnecting");
+    await client.waitForEvent("reconnecting").finally(() => client.evaluate(() => node.restoreTimers()));
   });
 
   await runCase("stays connected and starts a handover with a round trip of 700 ms", async () => {

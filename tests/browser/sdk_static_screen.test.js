@@ -101,6 +101,22 @@ test("a canvas that is drawn once per slide", async (context) => {
     await waitForSlide(await SdkClient.join(cluster, 0, "guest", WITHOUT_DEVICES), 2);
   });
 
+  await context.test("is repeated in a hidden tab whose timers do not run", async () => {
+    await hideScreen(viewer);
+    await presenter.evaluate(() => {
+      const { setInterval, setTimeout } = window;
+      app.restoreTimers = () => Object.assign(window, { setInterval, setTimeout }) && delete document.hidden;
+      Object.defineProperty(document, "hidden", { value: true, configurable: true });
+      window.setInterval = window.setTimeout = () => {};
+    });
+    const number = await showNextSlide();
+    await showScreen(viewer);
+    await waitUntilPasses(async () => {
+      const pictures = await viewer.listPictures(SCREEN);
+      assert.ok(pictures.filter((picture) => picture.number === number).length >= 3);
+    }).finally(() => presenter.evaluate(() => app.restoreTimers()));
+  });
+
   await context.test("keeps running after its share has ended", async () => {
     const readyState = await presenter.evaluate(() => {
       app.room.localParticipant.publishTrack("screen", null);
@@ -108,6 +124,24 @@ test("a canvas that is drawn once per slide", async (context) => {
     });
     assert.equal(readyState, "live");
   });
+});
+
+test("the small layer of a share follows its size", async (context) => {
+  const { presenter, viewer } = await startCall(context);
+  await presenter.evaluate(() => app.shareSlides(1280, 720));
+  await waitForSlide(viewer, 1);
+  for (const [width, height, expectedHeight] of [
+    [480, 270, 270],
+    [1920, 1080, 432],
+  ]) {
+    await presenter.evaluate((size) => void Object.assign(app.slides.canvas, size), { width, height });
+    await waitUntilPasses(async () =>
+      assert.equal(
+        await viewer.evaluate((key) => app.videosByIdentity[key].videoHeight, SCREEN),
+        expectedHeight,
+      ),
+    );
+  }
 });
 
 test("a reused slot keeps its track once the browser has forgotten its last frame", async (context) => {

@@ -31,7 +31,7 @@ export class Slides {
   number = 1;
 
   constructor(width = WIDTH, height = HEIGHT, isStatic = false) {
-    const canvas = Object.assign(document.createElement("canvas"), { width, height });
+    const canvas = (this.canvas = Object.assign(document.createElement("canvas"), { width, height }));
     const context = canvas.getContext("2d");
     const drawCurrentSlide = () => drawSlide(context, this.number);
     drawCurrentSlide();

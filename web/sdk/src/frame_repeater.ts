@@ -1,3 +1,5 @@
+import { IntervalTimer } from "./timers.js";
+
 // Chromium's interfaces, which TypeScript's DOM library lacks.
 declare const MediaStreamTrackProcessor: new (init: { track: MediaStreamTrack }) => {
   readable: ReadableStream<VideoFrame>;
@@ -18,7 +20,7 @@ export class FrameRepeater {
   private readonly writer = this.generator.writable.getWriter();
   private readonly reader: ReadableStreamDefaultReader<VideoFrame>;
   private lastFrame: VideoFrame | undefined;
-  private timer: number | undefined;
+  private timer: IntervalTimer | undefined;
 
   readonly track: MediaStreamTrack = this.generator;
 
@@ -50,7 +52,7 @@ export class FrameRepeater {
         this.lastFrame = frame;
         this.writeFrame(frame.clone());
         const arrivalTime = performance.now();
-        this.timer = setInterval(() => {
+        this.timer = new IntervalTimer(() => {
           const timestamp = frame.timestamp + Math.round(1000 * (performance.now() - arrivalTime));
           this.writeFrame(new VideoFrame(frame, { timestamp }));
         }, REPEAT_INTERVAL_MS);
@@ -67,7 +69,7 @@ export class FrameRepeater {
   }
 
   private releaseLastFrame(): void {
-    clearInterval(this.timer);
+    this.timer?.stop();
     this.lastFrame?.close();
   }
 }

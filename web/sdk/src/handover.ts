@@ -1,6 +1,7 @@
 import type { MediaConnection } from "./media_connection.js";
 import type { NodeMessage, Position, Slot } from "./protocol.js";
 import type { SignallingConnection } from "./signalling_connection.js";
+import { waitForDuration } from "./timers.js";
 
 const POLL_INTERVAL_MS = 20;
 // The browser's uplink estimate needs this long to allow the larger layers on a new connection.
@@ -48,7 +49,7 @@ export class Handover {
       if (isUrgent() || elapsedMs >= MAX_OVERLAP_MS) return this.media.isConnected();
       if (elapsedMs >= MIN_OVERLAP_MS && this.media.isConnected() && this.hasAllVideo(currentMedia))
         return true;
-      await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
+      await waitForDuration(POLL_INTERVAL_MS);
     }
     return false;
   }

@@ -32,6 +32,7 @@ export class MediaConnection {
   private offerSdp = "";
   /** Of the sources, and then of the slots. */
   private mids: string[] = [];
+  private screenScale: number | undefined;
   private isH264Requested = false;
   private pendingUpdate = Promise.resolve();
 
@@ -95,6 +96,7 @@ export class MediaConnection {
       watchTransport(this.peerConnection, this.onUnusable, (report) => {
         audioBuffers.handleStats(report);
         this.stallDetector.handleStats(report);
+        this.checkScreenSize();
         if (this.peerConnection.signalingState !== "closed") this.onConnectionChanged?.();
       });
     });
@@ -176,11 +178,20 @@ export class MediaConnection {
     this.peerConnection.close();
   }
 
+  /** A track has no event for the resizing of a shared window or canvas. */
+  private checkScreenSize(): void {
+    const track = this.screen?.track;
+    if (!track || selectScreenScale(track) === this.screenScale) return;
+    this.scaleScreenLayer().catch((error: Error) =>
+      console.warn(`cannot scale the screen: ${error.message}`),
+    );
+  }
+
   private async scaleScreenLayer(): Promise<void> {
     const track = this.screen?.track;
     if (!track) return;
     await this.updateParameters("screen", (parameters) => {
-      parameters.encodings[0]!.scaleResolutionDownBy = selectScreenScale(track);
+      parameters.encodings[0]!.scaleResolutionDownBy = this.screenScale = selectScreenScale(track);
       // Firefox ignores the track's content hint.
       if (track.contentHint !== "motion") parameters.degradationPreference = "maintain-resolution";
     });

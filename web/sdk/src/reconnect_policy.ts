@@ -1,6 +1,8 @@
 // When a client leaves a node, and how it backs off. The load generator has the same values, and a test
 // compares the two.
 
+import { waitForDuration } from "./timers.js";
+
 export const SILENCE_BEFORE_PING_MS = 300;
 export const PING_TIMEOUT_MS = 500;
 export const STANDBY_PROBE_DELAY_MS = 200;
@@ -69,6 +71,6 @@ export class ReconnectBackoff {
 export function waitForRetry(delayMs: number): Promise<unknown> {
   return new Promise((resolve) => {
     addEventListener("online", resolve, { signal: AbortSignal.timeout(delayMs) });
-    setTimeout(resolve, delayMs);
+    void waitForDuration(delayMs).then(resolve);
   });
 }

@@ -1,6 +1,7 @@
 import { RondeError } from "./error.js";
 import type { ClientMessage, NodeMessage } from "./protocol.js";
 import { FIRST_STANDBY_PREFERENCE_MS, SPARE_STANDBY_DELAY_MS } from "./reconnect_policy.js";
+import { waitForDuration } from "./timers.js";
 
 /** The node asks the client to join on the node that hosts its call. */
 export class Redirect extends Error {
@@ -56,7 +57,7 @@ export class SignallingConnection {
     const waitForHandshake = () =>
       Promise.race([
         Promise.any(handshakes).catch(() => undefined),
-        new Promise<"hanging">((resolve) => setTimeout(resolve, SPARE_STANDBY_DELAY_MS, "hanging")),
+        waitForDuration(SPARE_STANDBY_DELAY_MS).then(() => "hanging" as const),
       ]);
     let fastestSocket;
     let spareIndex = 0;
@@ -71,7 +72,7 @@ export class SignallingConnection {
           handshakes.push(openSocket(href, deadline - performance.now()));
       }
     }
-    const lead = new Promise<undefined>((resolve) => setTimeout(resolve, leadMs));
+    const lead = waitForDuration(leadMs).then(() => undefined);
     const firstSocket = (await Promise.race([handshakes[0], lead]).catch(() => undefined)) ?? fastestSocket;
     for (const socket of sockets) if (socket !== firstSocket) socket.close();
     if (!firstSocket) throw new RondeError("unavailable", `cannot connect to ${urls.join(" or ")}`);

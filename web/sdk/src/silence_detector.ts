@@ -1,4 +1,5 @@
 import { PING_TIMEOUT_MS, SILENCE_BEFORE_PING_MS, STANDBY_PROBE_DELAY_MS } from "./reconnect_policy.js";
+import { IntervalTimer } from "./timers.js";
 
 const POLL_INTERVAL_MS = 50;
 // After a stall of the page, timers run before the messages that arrived meanwhile.
@@ -10,21 +11,10 @@ const KEEPALIVE_TIMEOUT_MS = 5000;
 const ROUND_TRIP_SAMPLE_COUNT = 3;
 const PING_TIMEOUT_ROUND_TRIPS = 1.5;
 
-/** Resolves after `delayMs` without a timer, by posting tasks, between which other events are handled. */
-function yieldForDuration(delayMs: number): Promise<void> {
-  const deadline = performance.now() + delayMs;
-  const { port1, port2 } = new MessageChannel();
-  return new Promise<void>((resolve) => {
-    port1.onmessage = () => (performance.now() < deadline ? port2.postMessage(null) : resolve());
-    port2.postMessage(null);
-  }).finally(() => port1.close());
-}
-
 /** Detects a node that does not answer a ping: quickly if it also sends no media. */
 export class SilenceDetector {
-  private readonly timer = setInterval(() => void this.handleTimer(), POLL_INTERVAL_MS);
+  private readonly timer = new IntervalTimer(() => this.poll(), POLL_INTERVAL_MS);
   private progress = "";
-  private timerTime = performance.now();
   private mediaTime = performance.now();
   private messageTime = performance.now();
   /** Of the pings that await their pong, oldest first. */
@@ -59,7 +49,7 @@ export class SilenceDetector {
   }
 
   stop(): void {
-    clearInterval(this.timer);
+    this.timer.stop();
     this.ping = undefined;
   }
 
@@ -68,20 +58,6 @@ export class SilenceDetector {
     const { ping, progress } = this;
     const isReachable = await this.probeStandby();
     if (isReachable && this.ping === ping && this.getProgress() === progress) this.onSilence();
-  }
-
-  /** Chromium runs the timers of a hidden tab once per second. The polls that confirm a timeout do not wait. */
-  private async handleTimer(): Promise<void> {
-    const now = performance.now();
-    const isThrottled = document.hidden && now - this.timerTime >= SILENCE_BEFORE_PING_MS;
-    this.timerTime = now;
-    this.poll(isThrottled);
-    const { ping } = this;
-    while (isThrottled && ping && ping.pollCount < MIN_POLLS_AFTER_PING && this.hasTimedOut(ping.time)) {
-      await yieldForDuration(POLL_INTERVAL_MS);
-      if (this.ping !== ping) return;
-      this.poll(isThrottled);
-    }
   }
 
   private hasTimedOut(pingTime: number): boolean {
@@ -93,8 +69,7 @@ export class SilenceDetector {
     );
   }
 
-  /** With `isThrottled`, it pings without a silence, since the next poll would be too late for that. */
-  private poll(isThrottled: boolean): void {
+  private poll(): void {
     const now = performance.now();
     const progress = this.getProgress();
     if (progress !== this.progress) this.mediaTime = now;
@@ -110,7 +85,6 @@ export class SilenceDetector {
       this.ping.hasProbed = true;
       void this.compareWithStandby();
     } else if (
-      isThrottled ||
       now - Math.max(this.mediaTime, this.messageTime) >= SILENCE_BEFORE_PING_MS ||
       now - this.messageTime >= KEEPALIVE_INTERVAL_MS
     ) {
