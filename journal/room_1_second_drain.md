@@ -11,7 +11,12 @@ incarnation. An OPTIONS request every 25 s keeps the flow open.
 At first the draining owner then ended the moved call with its BYE after 14 s. It now leaves a room behind a relay node to the successor.
 `SipDevicesTest.FirewalledRoomResumesIfItsFirstNodeReturnsAfterASecondDrain` failed without either change. On real processes, the call continued when the node returned after 8 and after 20 s.
 
-**What remains.** If that node stays down for the re-INVITE's 32 s, no address that the firewall admits exists, so no fix in the nodes is possible. The same holds for a TCP or TLS connection, which ends with its process.
+**A room that contacts its new owner.** Only an INVITE or UPDATE moved the dialog to the connection or NAT mapping that it came on. After an INFO or OPTIONS request, the owner kept the dead one, and even gave up the relay.
+Every request from the same IP address and protocol now moves it. On real processes, a TCP room without a listening port that sent one INFO between two drains moved in 0.13 s, and before the change not in 16 s.
+`SipDevicesTest.SecondDrainUsesTheFlowOfTheRoomsLastRequest` has the case with UDP. TLS was not run.
+
+**What remains.** A room that sends no request between the drains. If the first node stays down for the re-INVITE's 32 s, no address that the firewall admits exists. A TCP or TLS connection ends with its process, and only the room can open another.
+The standard way to make it do so is a session timer that the room refreshes. That was not built: the first refresh comes after 45 s at the earliest, rooms without RFC 4028 ignore it, and a room ends its call if a refresh times out at a crashed node.
 `FirewalledRoomSurvivesASecondDrainWhileItsFirstNodeIsDown` is expected to fail.
 
 **Tests.** `SipDevicesTest.RoomBehindAFirewallSurvivesRollingRestartsAndACrash` and `KeepsTheFlowThroughAFirewallOpenAndUsesItForABye`. Both failed without the fix.

@@ -115,7 +115,8 @@ SipMessage ScriptedRoom::SendInviteWithoutOffer(SipMessage invite, std::string a
   const std::unique_ptr<DatagramSocket> socket = host.BindDatagramSocket();
   SipMessage offer;
   socket->SetReceiver([&](const SocketAddress& source, MutableByteView text, Timestamp) {
-    offer = *SipMessage::Parse(AsText(text), source);
+    if (SipMessage message = *SipMessage::Parse(AsText(text), source); !message.IsRequest())
+      offer = std::move(message);
   });
   invite.SetBody("", "");
   invite.vias = {endpoint.GetTransport().FormatVia(SipProtocol::kUdp, "z9hG4bK" + GenerateSipToken(host))};

@@ -123,6 +123,16 @@ TEST_F(SipAdmissionTest, RefusedInviteEndsNoResumeTokenOfItsIdentity) {
   EXPECT_TRUE(client.IsInCall());
 }
 
+TEST_F(SipAdmissionTest, RoomThatChangesItsCodecRightAfterTheAckIsNotResumed) {
+  for (int node_index = 0; node_index < kNodeCount; ++node_index) {
+    const CallId call_id = fmt::format("call{}", node_index);
+    ScriptedRoom& room = AddRoom(kPhoneSdp);
+    ASSERT_EQ(room.Dial(node_index, call_id).status, 200);
+    ASSERT_EQ(room.SendOffer("v=0\nc=IN IP4 {ip}\nm=audio {audio} RTP/AVP 8\n").status, 200);
+    EXPECT_THAT(ListEvents(call_id), ElementsAre("call.started", "participant.joined"));
+  }
+}
+
 TEST_F(SipAdmissionTest, MutesOfOthersCostNoSpeechOfAPhone) {
   ScriptedRoom& speaker = AddRoom(kPhoneSdp);
   ScriptedRoom& listener = AddRoom(kPhoneSdp);

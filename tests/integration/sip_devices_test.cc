@@ -346,6 +346,41 @@ TEST_F(SipDevicesTest, FirewalledRoomResumesIfItsFirstNodeReturnsAfterASecondDra
   EXPECT_EQ(room.CountRequests("BYE"), 0);
 }
 
+TEST_F(SipDevicesTest, SecondDrainUsesTheFlowOfTheRoomsLastRequest) {
+  ScriptedRoom& room = DialRoom();
+  room.admitted_node = room.dialog.next_hop.address;
+  cluster_.DrainNode(0);
+  world_.RunFor(8s);
+  const SocketAddress owner_address = cluster_.GetEndpoints().sip_addresses.at(GetOwner(room));
+  // A NAT maps the flow to the new owner to another port.
+  const std::unique_ptr<DatagramSocket> socket = room.host.BindDatagramSocket();
+  bool is_reinvited = false;
+  socket->SetReceiver([&](const SocketAddress& source, MutableByteView text, Timestamp) {
+    is_reinvited |= source == owner_address && AsText(text).starts_with("INVITE");
+  });
+  SipMessage request = room.CreateRequest("INFO");
+  request.vias = {room.endpoint.GetTransport().FormatVia(SipProtocol::kUdp, "z9hG4bK1")};
+  socket->SendDatagram(owner_address, AsBytes(request.ToString()));
+  world_.RunFor(1s);
+  cluster_.DrainNode(GetOwner(room));
+  EXPECT_TRUE(world_.RunUntil([&] { return is_reinvited; }, 3s));
+}
+
+TEST_F(SipDevicesTest, RepeatsARefusedVideoStatusWithABackoff) {
+  ScriptedRoom& room = DialRoom();
+  room.select_status = [](const SipMessage&) { return 500; };
+  ASSERT_EQ(room.SendOffer(CreateSdp() + "b=TIAS:140000\n").status, 200);
+  world_.RunFor(60s);
+  EXPECT_LT(room.CountRequests("INFO"), 15);
+  std::vector<std::string> accepted_heights;
+  room.select_status = [&](const SipMessage& request) {
+    if (request.method == "INFO") accepted_heights.emplace_back(request.FindHeader("X-Ronde-Video-Height"));
+    return 200;
+  };
+  world_.RunFor(40s);
+  EXPECT_THAT(accepted_heights, ::testing::ElementsAre("180"));
+}
+
 TEST_F(SipDevicesTest, KeepsTheFlowThroughAFirewallOpenAndUsesItForABye) {
   ScriptedRoom& room = DialRoom();
   room.admitted_node = room.dialog.next_hop.address;

@@ -249,5 +249,21 @@ TEST_F(SipIsolationTest, PhoneIsToldWhileTheRecordingIsNotSaved) {
   EXPECT_TRUE(wait_for_fault("none", 30s));
 }
 
+TEST_F(SipIsolationTest, RepeatsARecordingFaultUntilThePhoneAcceptsIt) {
+  ScriptedRoom& phone = AddPhone(kPhoneSdp);
+  ASSERT_EQ(phone.Dial(0, "call").status, 200);
+  phone.StartMicrophone();
+  RequestJson("POST", "/v1/recordings", R"({"call_id": "call"})");
+  world_.RunFor(3s);
+  int report_count = 0;
+  phone.select_status = [&](const SipMessage& request) {
+    const bool has_fault = request.FindHeader("X-Ronde-Recording-Fault") == "storage_unavailable";
+    return has_fault && ++report_count < 3 ? 500 : 200;
+  };
+  for (int index = 0; index < 3; ++index) cluster_.GetNodeHost(index).GetDisk().SetFull(true);
+  world_.RunFor(30s);
+  EXPECT_EQ(report_count, 3);
+}
+
 }  // namespace
 }  // namespace ronde::tools

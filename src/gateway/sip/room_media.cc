@@ -102,7 +102,7 @@ Status RoomMedia::Negotiate(SipDescription remote, SdpRole role) {
     restart.emplace();
     if (remote_.sections.empty() && record_.term >= kTermsWithNewSsrcs)
       restart->continued_streams = record_.sent_streams;
-    if (participant_) record_.composite_time = participant_->GetCompositeTime();
+    SaveParticipantState();
     participant_.reset();
     ++generation;
   }
@@ -125,12 +125,12 @@ void RoomMedia::UpdateParticipant() {
   // After a takeover before the ACK, the room joins with its answer to the re-INVITE.
   if (record_.term == 0 || is_started_) participant.is_dialling = !is_started_;
   if (!participant_) {
-    if (record_.term == 0 && !has_joined_) participant.join_generation = participant.generation;
+    // Until the controller has named the meeting, it may know no earlier generation as joined.
+    if (record_.term == 0 && !participant.meeting) participant.join_generation = participant.generation;
     participant_.emplace(context_, record_.admission, connection_, record_.composite_time, callbacks_);
     if (const auto time = std::exchange(record_.claim_time, std::nullopt))
       participant_->HandlePreviousOwnerEnd(*time);
   }
-  has_joined_ = is_started_;
   participant_->ApplyDescription(remote_, is_started_, presence_);
 }
 
@@ -275,11 +275,14 @@ bool RoomMedia::IsReceivingVideo() const {
   return video && video->is_receiving;
 }
 
+void RoomMedia::SaveParticipantState() {
+  if (!participant_) return;
+  record_.composite_time = participant_->GetCompositeTime();
+  participant_->CopyMeeting(record_.admission.participant);
+}
+
 void RoomMedia::UpdateRecord() {
-  if (participant_) {
-    record_.composite_time = participant_->GetCompositeTime();
-    participant_->CopyMeeting(record_.admission.participant);
-  }
+  SaveParticipantState();
   const RoomConnection::Progress& progress = connection_.PollProgress();
   record_.srtp_indexes = progress.srtp_indexes;
   record_.sent_streams = progress.sent_streams;

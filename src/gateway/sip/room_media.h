@@ -56,6 +56,7 @@ class RoomMedia {
   void KeepFormatsInUse();
   std::string WriteDescription();
   void UpdateParticipant();
+  void SaveParticipantState();
   // Returns a callback that runs `method` if there is a participant.
   std::function<void()> BindParticipant(void (RoomParticipant::*method)());
   void HandleFrame(const ReceivedFrame& received);
@@ -67,7 +68,6 @@ class RoomMedia {
   SipDescription remote_;
   std::string last_local_sdp_;
   bool is_started_ = false;
-  bool has_joined_ = false;  // It has started, and is past the entry screen.
   RoomPresence presence_ = RoomPresence::kSending;
   bool has_recent_frame_ = false;  // Since the last `SetPresence`.
   RoomConnection connection_;

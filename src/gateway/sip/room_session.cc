@@ -22,9 +22,11 @@ constexpr TimeDelta kTakeoverPresenceTimeout = 3s;
 // into kPresenceTimeout.
 constexpr TimeDelta kProbeInterval = 5s;
 // Firewalls and NATs forget an idle UDP flow, some after 30 s, and then admit neither a re-INVITE nor a BYE.
+// They and this node also close an idle TCP connection, which only the room may be able to open again.
 constexpr TimeDelta kKeepAliveInterval = 25s;
 // After a 491 or 500, RFC 3261, section 14.1 allows the callee 0 to 2 s.
 constexpr BackoffPolicy kReinviteBackoff{.initial_delay = 300ms, .max_delay = 1s};
+constexpr BackoffPolicy kStatusBackoff{.initial_delay = 1s, .max_delay = 30s};
 // An SBC may refuse a new address until it has noticed that the previous one is gone.
 constexpr TimeDelta kRefusedTakeoverTimeout = 10s;
 // Covers three retransmissions of the request.
@@ -63,6 +65,7 @@ RoomSession::RoomSession(const RoomContext& context, RoomRecord record, std::fun
       record_(std::move(record)),
       start_time_(context.scheduler.GetNow()),
       reinvite_backoff_(kReinviteBackoff),
+      status_backoff_(kStatusBackoff),
       refresh_time_(start_time_),
       eviction_timer_(context.scheduler, [this] { Evict(); }),
       port_timer_(context.scheduler, [this] { InitializeMedia(); }),
@@ -171,7 +174,21 @@ void RoomSession::ReportRecordingFault() {
       std::exchange(record_.reported_recording_fault, *recording_fault_) == *recording_fault_)
     return;
   SipMessage info = record_.dialog.CreateRequest("INFO");
-  info.AddHeader(kRecordingFaultHeader, recording_fault_->empty() ? "none" : *recording_fault_);
+  AddRecordingFault(info);
+  SendInfo(std::move(info));
+}
+
+void RoomSession::AddRecordingFault(SipMessage& message) const {
+  const std::string& fault = record_.reported_recording_fault;
+  message.AddHeader(kRecordingFaultHeader, fault.empty() ? "none" : fault);
+}
+
+void RoomSession::RepeatStatus(Timestamp now) {
+  if (state_ != State::kEstablished || !status_repeat_time_ || now < *status_repeat_time_) return;
+  status_repeat_time_.reset();
+  SipMessage info = record_.dialog.CreateRequest("INFO");
+  AddVideoStatus(info);
+  AddRecordingFault(info);
   SendInfo(std::move(info));
 }
 
@@ -231,6 +248,11 @@ void RoomSession::HandleRequest(const SipMessage& request, const SipPeer& peer) 
   if (request.sequence_number < record_.dialog.remote_sequence_number)
     return context_.endpoint.SendResponse(CreateRefusal(request, 500, "CSeq is out of order"), peer);
   record_.dialog.remote_sequence_number = request.sequence_number;
+  // After a takeover, this request's flow or connection may be the only one that a NAT admits from this node.
+  if (const SipPeer& next_hop = record_.dialog.next_hop; state_ == State::kEstablished &&
+                                                         peer.protocol == next_hop.protocol &&
+                                                         peer.address.ip == next_hop.address.ip)
+    record_.dialog.SetNextHop(peer);
   SipMessage response = CreateSipResponse(request, 200);
   if (request.method == "BYE") {
     ReleasePorts();
@@ -374,6 +396,7 @@ void RoomSession::SendReinvite() {
   // Only changes are reported, and the room may have another status: after an unanswered INFO, or one that
   // the previous owner did not replicate.
   AddVideoStatus(invite);
+  AddRecordingFault(invite);
   if (const SessionTimer& timer = record_.session_timer; timer.interval != TimeDelta())
     invite.session_expires = {static_cast<uint32_t>(timer.interval / 1s),
                               timer.is_local_refresher ? "uac" : "uas"};
@@ -442,8 +465,14 @@ void RoomSession::HandleReinviteFailure(int status) {
 }
 
 void RoomSession::SendInfo(SipMessage request) {
-  SendRequest(std::move(request), guard_.Bind([this](const SipMessage& response) {
+  const bool is_status = request.body.empty();
+  SendRequest(std::move(request), guard_.Bind([this, is_status](const SipMessage& response) {
     if (response.status == 408) SendReinvite();
+    if (!is_status) return;
+    // A room answers 500 if a later request has overtaken this one (RFC 3261, section 12.2.2).
+    if (response.status != 408 && !IsDeliveryFailure(response.status)) return status_backoff_.Reset();
+    if (!status_repeat_time_)
+      status_repeat_time_ = context_.scheduler.GetNow() + status_backoff_.TakeDelay(context_.scheduler);
   }));
 }
 
@@ -483,6 +512,7 @@ void RoomSession::RunMaintenance() {
   ReportRecordingFault();
   ReplicateRecord();
   ReportAdmission();
+  RepeatStatus(now);
   if (state_ != State::kAdmitting) CheckTimeouts(now);
 }
 
@@ -492,8 +522,7 @@ void RoomSession::CheckPresence(Timestamp now) {
   media_.SetPresence(now - receive_time < timeout         ? RoomPresence::kSending
                      : now - probe_answer_time_ < timeout ? RoomPresence::kSilent
                                                           : RoomPresence::kLost);
-  const bool is_keep_alive_due = record_.dialog.next_hop.protocol == SipProtocol::kUdp &&
-                                 now - std::max(start_time_, probe_time_) >= kKeepAliveInterval;
+  const bool is_keep_alive_due = now - std::max(start_time_, probe_time_) >= kKeepAliveInterval;
   const bool is_silent = now - std::max(receive_time, probe_time_) >= kProbeInterval;
   if (state_ != State::kEstablished || is_probe_pending_ || is_reinvite_pending_ ||
       (!is_silent && !is_keep_alive_due))

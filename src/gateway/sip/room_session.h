@@ -53,6 +53,8 @@ class RoomSession {
   // Answers or refuses the first INVITE once its outcome is known, and reports later changes of the video.
   void ReportAdmission();
   void ReportRecordingFault();
+  void AddRecordingFault(SipMessage& message) const;
+  void RepeatStatus(Timestamp now);
   void AnswerInvite();
   void RefuseInvite(SipMessage response);
   // Returns true if the status differs from the one that was last reported.
@@ -105,6 +107,8 @@ class RoomSession {
   bool is_reinvite_pending_ = false;
   bool is_reinvite_relayed_ = false;
   Backoff reinvite_backoff_;
+  Backoff status_backoff_;
+  std::optional<Timestamp> status_repeat_time_;  // Present after an INFO with a status has failed.
   bool is_superseded_ = false;
   Timestamp refresh_time_;
   bool has_probed_direct_path_ = false;

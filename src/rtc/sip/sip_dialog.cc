@@ -42,6 +42,10 @@ SipMessage SipDialog::CreateRequest(std::string_view method) {
 
 void SipDialog::RefreshTarget(const SipMessage& message, const SipPeer& peer) {
   if (message.contact) remote_target = *message.contact;
+  SetNextHop(peer);
+}
+
+void SipDialog::SetNextHop(const SipPeer& peer) {
   const SipUri& uri = routes.empty() ? remote_target : routes.front();
   const uint16_t default_port = peer.protocol == SipProtocol::kTls ? kDefaultSipTlsPort : kDefaultSipPort;
   next_hop = peer;

@@ -13,6 +13,8 @@ struct SipDialog {
   SipMessage CreateRequest(std::string_view method);
   // Applies the Contact of an INVITE or UPDATE, or of its 2xx, that came from `peer`.
   void RefreshTarget(const SipMessage& message, const SipPeer& peer);
+  // Sends later requests on the path of a message that came from `peer`.
+  void SetNextHop(const SipPeer& peer);
 
   std::string call_id;
   SipParty local;
