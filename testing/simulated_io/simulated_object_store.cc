@@ -64,6 +64,12 @@ void SimulatedObjectStore::CreateUpload(std::string key, std::string, Callback<s
 
 void SimulatedObjectStore::UploadPart(std::string key, std::string upload_id, size_t part_number,
                                       std::shared_ptr<const Bytes> data, Callback<std::string> callback) {
+  if (part_timeout_) {
+    scheduler_.ScheduleTask(scheduler_.GetNow() + *part_timeout_, [callback = std::move(callback)] {
+      callback(Error{ErrorCode::kUnavailable, "the upload of a part has timed out"});
+    });
+    return;
+  }
   RunOperation(std::move(callback), [=, this]() -> Result<std::string> {
     const auto upload = bucket_.uploads.find({key, upload_id});
     if (upload == bucket_.uploads.end()) return MakeNotFoundError(key);

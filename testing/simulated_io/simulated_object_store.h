@@ -32,6 +32,8 @@ class SimulatedObjectStore : public ObjectStore {
       : scheduler_(scheduler), bucket_(bucket) {}
 
   void SetReachable(bool is_reachable) { is_reachable_ = is_reachable; }
+  // Each `UploadPart` then fails after `timeout`, as on a path that drops large packets.
+  void StallParts(TimeDelta timeout) { part_timeout_ = timeout; }
 
   std::string GetBucketUrl() const override { return bucket_.url; }
   ObjectStore& OpenBucket(const std::string& url) override;
@@ -54,6 +56,7 @@ class SimulatedObjectStore : public ObjectStore {
   SimulatedBucket& bucket_;
   std::map<std::string, std::unique_ptr<SimulatedObjectStore>> other_stores_;
   bool is_reachable_ = true;
+  std::optional<TimeDelta> part_timeout_;
 };
 
 }  // namespace ronde::simulation

@@ -3,6 +3,7 @@
 
 #include "base/auth/tokens.h"
 #include "server/node/node_incarnation.h"
+#include "testing/known_issue.h"
 #include "tests/integration/api_test_support.h"
 #include "tools/checker/run_report.h"
 #include "tools/simulator/simulation_run.h"
@@ -101,8 +102,8 @@ class FullEncodersTest : public ApiTest {
     RequestJson("POST", "/v1/recordings", fmt::format(R"({{"call_id": "{}"}})", call_id));
     world_.RunFor(2s);
   }
-  std::string CreatePinnedToken(int encoder_index) {
-    return CreateJoinToken({.call_id = "call",
+  std::string CreatePinnedToken(int encoder_index, const CallId& call_id = "call") {
+    return CreateJoinToken({.call_id = call_id,
                             .identity = "publisher",
                             .encoder_node = static_cast<NodeId>(encoder_index),
                             .expiry_time = client_host_.GetWallTime() + 1h},
@@ -132,6 +133,36 @@ TEST_F(FullEncodersTest, RecordingUsesReserveIfItsPublisherJoinsAnewAfterLossOfA
   world_.RunFor(1s);
   Join("publisher", api_node_index_);
   EXPECT_TRUE(world_.RunUntil([&] { return FindComposite("call") >= 0; }, 2s));
+}
+
+TEST_F(FullEncodersTest, RecordingThatLostItsControllerPrecedesCompositesOfViewers) {
+  ScriptedParticipant& publisher = Join("publisher", 0);
+  const int failed_index = FindController();
+  const auto get_node_index = [&](int offset) { return (failed_index + offset) % kNodeCount; };
+  api_node_index_ = get_node_index(2);
+  publisher.join_token = CreatePinnedToken(failed_index);
+  publisher.Connect(failed_index, /*uses_join_token=*/true);
+  world_.RunFor(1s);
+  StartRecording("call");
+  ASSERT_EQ(FindComposite("call"), failed_index);
+  int call_count = 0;
+  for (const int offset : {0, 1, 1, 2, 3, 4}) {
+    const CallId call_id = fmt::format("other{}", call_count++);
+    ScriptedParticipant& viewer = Join("publisher", api_node_index_, call_id);
+    viewer.join_token = CreatePinnedToken(get_node_index(offset), call_id);
+    viewer.pipelined_message = R"({"type": "view", "view": {"layout": "composite"}})";
+    viewer.Connect(api_node_index_, /*uses_join_token=*/true);
+    world_.RunFor(1s);
+    Join("second", api_node_index_, call_id);
+    world_.RunFor(1s);
+    ASSERT_EQ(FindComposite(call_id), get_node_index(offset));
+  }
+  // Four renditions compete for three slots. The publisher resumes within the promised 3 s.
+  for (const int offset : {0, 1}) cluster_.KillNode(get_node_index(offset));
+  world_.RunFor(2200ms);
+  publisher.Connect(api_node_index_);
+  ASSERT_TRUE(world_.RunUntil([&] { return publisher.IsInCall(); }, 800ms));
+  ExpectKnownIssue("CORE-78", world_.RunUntil([&] { return FindComposite("call") >= 0; }, 10s));
 }
 
 TEST_F(FullEncodersTest, RefusedFailoverMayUseReserveAfterItsControllerMoves) {

@@ -150,6 +150,31 @@ TEST_F(UploadTest, AnotherHolderTakesOverFromOneThatCannotReachStore) {
   ExpectOnlyUploadedCopy();
 }
 
+// The first uploader can create uploads, but each of its parts times out.
+class StalledUploadTest : public UploadTest {
+ protected:
+  StalledUploadTest() {
+    bucket.latency = 1s;
+    StopRecording();
+    cluster.GetObjectStore(WaitForUploader()).StallParts(30s);
+    bucket.latency = 10ms;
+  }
+  bool WaitForCopy(TimeDelta timeout) {
+    return world.RunUntil([&] { return ReadRecord().upload->copy.has_value(); }, timeout);
+  }
+};
+
+TEST_F(StalledUploadTest, AnotherHolderMakesSecondAttempt) {
+  ASSERT_TRUE(WaitForCopy(190s));
+  EXPECT_EQ(ReadRecord().upload->copy->attempt, 2);
+  world.RunFor(5s);
+  ExpectOnlyUploadedCopy();
+}
+
+TEST_F(StalledUploadTest, AnotherHolderTakesOverAfterOneMinute) {
+  ExpectKnownIssue("OP-54", WaitForCopy(70s));
+}
+
 TEST_F(UploadTest, RevokedUploaderThatContinuesLeavesNothingBehind) {
   bucket.latency = 1s;
   StopRecording();

@@ -17,6 +17,8 @@ using Change = RecordingCatalog::Change;
 constexpr size_t kMaxRunningJobs = 2;
 // A holder waits this long for each live one that ranks before it, which may be unable to reach the store.
 constexpr TimeDelta kTakeoverDelay = 60s;
+// Covers the next turn of each holder that has found the upload claimed.
+constexpr TimeDelta kMaxYieldDuration = kTakeoverDelay + 5s;
 constexpr BackoffPolicy kNodeRetryPolicy = {.initial_delay = 500ms, .max_delay = 15s};
 // Lets the other recordings pass one that always fails.
 constexpr BackoffPolicy kJobRetryPolicy = {.initial_delay = 1s, .max_delay = 5min};
@@ -204,8 +206,8 @@ void UploadScheduler::FinishJob(const RecordingId& recording_id, const Result<Ou
     // While nothing succeeds the store is at fault, and the node's delay is enough.
     if (backoff_.GetRetryCount() == 1) ++job.failure_count;
     ++job.total_failure_count;
-    SetDueTime(recording_id, job,
-               scheduler.GetNow() + AddJitter(kJobRetryPolicy.GetMaxDelay(job.failure_count), scheduler));
+    const TimeDelta delay = AddJitter(kJobRetryPolicy.GetMaxDelay(job.failure_count), scheduler);
+    SetDueTime(recording_id, job, std::max(scheduler.GetNow() + delay, job.min_retry_time));
   } else if (*outcome == Outcome::kDropDelayed) {
     backoff_.Reset();
     SetDueTime(recording_id, job, job.drop_time);
@@ -328,6 +330,7 @@ Task<Result<StoredRecording>> UploadScheduler::UploadRecording(StoredRecording r
     co_return claimed;
   }
 
+  const Timestamp claim_time = recording_context_.scheduler.GetNow();
   const Result<UploadedCopy> copy = co_await UploadObjects(context_, *claimed, *upload_id);
   const RecordingCatalog::Mutation release = [&](RecordingRecord& record) -> Result<Change> {
     if (record.upload && record.upload->copy && record.upload->copy->attempt == attempt) return Change::kNone;
@@ -349,6 +352,10 @@ Task<Result<StoredRecording>> UploadScheduler::UploadRecording(StoredRecording r
   for (Backoff backoff(kNodeRetryPolicy); !released && released.GetError().code == ErrorCode::kUnavailable;) {
     co_await SleepFor(recording_context_.scheduler, backoff.TakeDelay(recording_context_.scheduler));
     released = co_await catalog.UpdateRecording(recording.id, release);
+  }
+  if (!copy) {
+    const Timestamp now = recording_context_.scheduler.GetNow();
+    jobs_.at(recording.id).min_retry_time = now + std::min<TimeDelta>(now - claim_time, kMaxYieldDuration);
   }
   const bool is_superseded =
       released ? released->record.AreReplicasDropped() && released->record.upload->copy->attempt != attempt

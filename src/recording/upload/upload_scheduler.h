@@ -39,6 +39,8 @@ class UploadScheduler {
     // The first omits the failures that followed another one of this node.
     int failure_count = 0;
     int total_failure_count = 0;
+    // After a failed attempt, until when the other holders get a turn that its claim may have denied them.
+    Timestamp min_retry_time = Timestamp::min();
     bool is_running = false;
     bool has_new_work = false;  // As of the last record that arrived while it ran.
     // When this node may drop the replicas for the copy of `observed_attempt`, or relocate that copy.
