@@ -180,8 +180,13 @@ Result<std::vector<MetadataResponse>> SimulatedMetadataService::ApplyBatch(
     if (responses.back().conditions_held) std::ranges::copy(transaction.writes, std::back_inserter(writes));
   }
   if (is_full_ &&
-      std::ranges::any_of(writes, [](const MetadataWrite& write) { return write.value.has_value(); }))
+      std::ranges::any_of(writes, [](const MetadataWrite& write) { return write.value.has_value(); })) {
+    if (alarm_key_ && std::ranges::count(writes, *alarm_key_, &MetadataWrite::key) > 0) {
+      alarm_key_.reset();
+      ApplyWrites(writes);
+    }
     return Error{ErrorCode::kResourceExhausted, "the metadata store has reached its quota"};
+  }
   ApplyWrites(writes);
   for (size_t index = 0; index < transactions.size(); ++index) {
     responses[index].revision = revision_;

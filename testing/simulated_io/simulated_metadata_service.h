@@ -52,6 +52,8 @@ class SimulatedMetadataService {
   void SetResponsesLost(bool are_lost) { are_responses_lost_ = are_lost; }
   // As etcd at its quota, the store then refuses each batch that would write a value.
   void SetFull(bool is_full) { is_full_ = is_full; }
+  // Like the write that raises etcd's space alarm, the next refused batch that writes `key` is applied.
+  void ApplyNextRefusedWrite(std::string key) { alarm_key_ = std::move(key); }
 
   // Direct access, without latency or faults.
   Result<MetadataResponse> ApplyTransaction(const MetadataTransaction& transaction);
@@ -98,6 +100,7 @@ class SimulatedMetadataService {
   TimeDelta jitter_{};
   bool is_available_ = true;
   bool is_full_ = false;
+  std::optional<std::string> alarm_key_;
   bool are_responses_lost_ = false;
   double unknown_outcome_probability_ = 0;
   std::set<uint32_t> unreachable_ips_;

@@ -216,7 +216,8 @@ Task<Result<RecordingCatalog::PagePointer>> RecordingCatalog::LoadPage(PageRefer
   co_return cached_pages_[page_id] = std::make_shared<const ArchivePage>(std::move(*page));
 }
 
-Task<Result<StoredRecording>> RecordingCatalog::UpdateRecording(RecordingId recording_id, Mutation mutation) {
+Task<Result<StoredRecording>> RecordingCatalog::UpdateRecording(RecordingId recording_id, Mutation mutation,
+                                                                bool* has_unanswered_write) {
   bool has_sent_write = false;
   for (int conflict_count = 0; conflict_count < kMaxConflictCount; ++conflict_count) {
     Result<StoredRecording> stored = co_await ReadRecording(recording_id);
@@ -258,7 +259,7 @@ Task<Result<StoredRecording>> RecordingCatalog::UpdateRecording(RecordingId reco
       if (stored->record.stop_reason == StopReason::kRequested)
         AddStopMarkerWrites({call_id, *stored->record.stop_time}, transaction);
     }
-    const Result<MetadataResponse> response = co_await ExecuteTransaction(transaction);
+    const Result<MetadataResponse> response = co_await ExecuteTransaction(transaction, has_unanswered_write);
     if (!response) co_return response.GetError();
     if (response->conditions_held) {
       stored->revision = response->revision;
@@ -307,7 +308,8 @@ Task<Result<CatalogRange>> RecordingCatalog::ReadRange(std::string prefix, std::
 }
 
 // Every write is conditional on the revision of a key that it changes, so a repeat applies at most once.
-Task<Result<MetadataResponse>> RecordingCatalog::ExecuteTransaction(MetadataTransaction transaction) {
+Task<Result<MetadataResponse>> RecordingCatalog::ExecuteTransaction(MetadataTransaction transaction,
+                                                                    bool* has_unanswered_write) {
   const Timestamp deadline = scheduler_.GetNow() + kRetryTimeout;
   Backoff backoff(kRetryPolicy);
   retry_budget_.RecordFirstAttempt();
@@ -316,7 +318,12 @@ Task<Result<MetadataResponse>> RecordingCatalog::ExecuteTransaction(MetadataTran
     store_.ExecuteTransaction(transaction, responses.CreateCallback());
     Result<MetadataResponse> response = co_await responses.Receive();
     if (response) co_return response;
-    if (scheduler_.GetNow() >= deadline || !retry_budget_.TakeRetry(scheduler_.GetNow())) {
+    bool is_refused = false;
+    if (has_unanswered_write != nullptr) {
+      is_refused = response.GetError().code == ErrorCode::kResourceExhausted;
+      *has_unanswered_write |= !is_refused;
+    }
+    if (is_refused || scheduler_.GetNow() >= deadline || !retry_budget_.TakeRetry(scheduler_.GetNow())) {
       co_return Error{ErrorCode::kUnavailable,
                       "the metadata store is unavailable: " + response.GetError().message};
     }

@@ -88,10 +88,15 @@ class RecordingCatalog {
   // Reads at most kMaxBatchSize valid IDs in two transactions. The results are in their order.
   Task<std::vector<Result<StoredRecording>>> ReadRecordings(std::vector<RecordingId> recording_ids);
   // Applies `mutation` by compare-and-swap. Setting `stop_time` also ends the recording's being active.
-  Task<Result<StoredRecording>> UpdateRecording(RecordingId recording_id, Mutation mutation);
+  // See `ExecuteTransaction` for `has_unanswered_write`.
+  Task<Result<StoredRecording>> UpdateRecording(RecordingId recording_id, Mutation mutation,
+                                                bool* has_unanswered_write = nullptr);
   // Reads at most `limit` keys of the metadata store. Includes tombstones and the records of pages.
   Task<Result<CatalogRange>> ReadRange(std::string prefix, std::string start_after, int limit);
-  Task<Result<MetadataResponse>> ExecuteTransaction(MetadataTransaction transaction);
+  // `*has_unanswered_write` is set if an attempt may still be applied later. With that parameter, a refusal
+  // for lack of space is not retried. etcd can have applied such a write, but only before it answered.
+  Task<Result<MetadataResponse>> ExecuteTransaction(MetadataTransaction transaction,
+                                                    bool* has_unanswered_write = nullptr);
 
  private:
   using PagePointer = std::shared_ptr<const ArchivePage>;

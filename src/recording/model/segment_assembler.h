@@ -40,6 +40,7 @@ class SegmentAssembler {
   // Returns the end of the newest frame since the first keyframe, whether it was kept or dropped.
   std::optional<CaptureTime> GetEndTime() const;
   uint64_t GetDroppedFrameCount() const { return dropped_frame_count_; }
+  bool HasDroppedFrames() const { return has_lost_frames_; }
   // True if frames were dropped or are still unsaved.
   bool HasLostFrames() const { return has_lost_frames_ || !queue_.empty(); }
 

@@ -97,6 +97,51 @@ TEST_F(StorageFaultTest, ListedTailStaysReadableWithoutThirdWritableNode) {
   EXPECT_EQ(StopAndCheckRecording().summary.health, RecordingHealth::kDegraded);
 }
 
+TEST_F(StorageFaultTest, ListingReportsGapOfOpenLedger) {
+  world.GetMetadataService().SetAvailable(false);
+  cluster.GetNode(writer).host.Pause();
+  world.RunFor(4s);
+  cluster.GetNode(writer).host.Resume();
+  world.RunFor(4s);
+  world.GetMetadataService().SetAvailable(true);
+  world.RunFor(5s);
+  ASSERT_THAT(GetGapReasons(GetTimeline()), ElementsAre(GapReason::kNotSaved));
+  EXPECT_EQ(GetListedHealth(), RecordingHealth::kIncomplete);
+}
+
+class FullMetadataStoreWriterTest : public StorageFaultTest {
+ protected:
+  // Returns the number of segments that are saved in the 24 s from the start of a disk fault of 4 s.
+  uint64_t RunDiskFault() {
+    const uint64_t initial_count = cluster.GetCounter("recording_segments_saved");
+    world.GetMetadataService().SetFull(true);
+    cluster.GetDisk(replicas[0]).SetFull(true);
+    world.RunFor(4s);
+    cluster.GetDisk(replicas[0]).SetFull(false);
+    world.RunFor(20s);
+    return cluster.GetCounter("recording_segments_saved") - initial_count;
+  }
+  void ExpectSegmentsSurviveWriterCrash() {
+    saved_segments = GetTimeline().segments;
+    cluster.KillNode(writer);
+    world.GetMetadataService().SetFull(false);
+    world.RunFor(10s);
+    StopAndCheckRecording();
+  }
+};
+
+TEST_F(FullMetadataStoreWriterTest, ContinuesWithOldWriteSetAfterRefusal) {
+  EXPECT_EQ(RunDiskFault(), 12);
+  ExpectSegmentsSurviveWriterCrash();
+}
+
+TEST_F(FullMetadataStoreWriterTest, AdoptsWriteSetThatWasAppliedDespiteRefusal) {
+  world.GetMetadataService().ApplyNextRefusedWrite(GetRecordKey(id));
+  EXPECT_EQ(RunDiskFault(), 12);
+  EXPECT_EQ(cluster.GetCounter("recording_write_set_changes"), 1);
+  ExpectSegmentsSurviveWriterCrash();
+}
+
 TEST_F(StorageFaultTest, TailThatOnlyTwoNodesStoredIsNotListed) {
   for (const size_t index : {replicas[0], writer, reader, spare}) cluster.GetDisk(index).SetFull(true);
   world.RunFor(1100ms);

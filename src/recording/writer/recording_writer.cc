@@ -90,6 +90,7 @@ bool RecordingWriter::AddFrame(const FramePointer& frame) {
   if (const uint64_t dropped_count = assembler_.GetDroppedFrameCount() - previous_dropped_count) {
     context_.counters.GetCounter("recording_frames_dropped") += dropped_count;
   }
+  if (assembler_.HasDroppedFrames()) MarkDroppedFrames();
   tail_sender_.AddFrame(*frame);
   if (assembler_.GetOldestSegment()) WakeTask();
   if (tail_sender_.IsSendDue()) tail_sender_.SendFrames(ledger_id_, write_set_);
@@ -109,12 +110,14 @@ void RecordingWriter::AddLateAudio(CaptureTime time, const FramePointer& packet)
   tail_sender_.AddLateAudio(time, *packet);
 }
 
-void RecordingWriter::MarkReducedRate() {
-  if (!flush_deadline_ && !std::exchange(has_reduced_rate_, true))
-    background_tasks_.AddTask(StoreReducedRate());
+void RecordingWriter::MarkReducedRate() { MarkDroppedFrames(); }
+
+void RecordingWriter::MarkDroppedFrames() {
+  if (!flush_deadline_ && !std::exchange(has_dropped_frames_, true))
+    background_tasks_.AddTask(StoreDroppedFrames());
 }
 
-Task<Status> RecordingWriter::StoreReducedRate() {
+Task<Status> RecordingWriter::StoreDroppedFrames() {
   const RecordingCatalog::Mutation mark_ledger = [&](RecordingRecord& record) -> Result<Change> {
     Ledger* ledger = record.FindLedger(ledger_id_);
     if (ledger == nullptr || ledger->state != LedgerState::kOpen) return Change::kNone;
@@ -399,9 +402,21 @@ Task<Status> RecordingWriter::ReplaceWriteSet(std::vector<NodeIdentity> write_se
     is_write_set_uncertain_ = true;
     return Change::kWrite;
   };
-  const Result<StoredRecording> stored =
-      co_await context_.catalog.UpdateRecording(config_.recording_id, replace_write_set);
+  Result<StoredRecording> stored = co_await context_.catalog.UpdateRecording(
+      config_.recording_id, replace_write_set, &has_unanswered_write_);
+  if (!stored && IsRetryable(stored.GetError()) && is_write_set_uncertain_ && !has_unanswered_write_) {
+    // etcd applies the write that raises its space alarm and answers with an error, so the record decides.
+    const Error refusal = stored.GetError();
+    stored = co_await context_.catalog.ReadRecording(config_.recording_id);
+    if (!stored) co_return stored.GetError();
+    const Result<Ledger*> ledger = SealOwnLedger(stored->record);
+    if (!ledger) co_return ledger.GetError();
+    is_write_set_uncertain_ = false;
+    write_set = (*ledger)->write_set;
+    if (write_set == write_set_) co_return refusal;
+  }
   if (!stored) co_return stored.GetError();
+  has_unanswered_write_ = false;
   write_set_ = std::move(write_set);
   tail_sender_.AddStorageNodes(stored->record.storage_nodes);
   is_write_set_uncertain_ = false;
@@ -420,7 +435,7 @@ Task<Status> RecordingWriter::CloseLedger() {
     if (!ledger) return ledger.GetError();
     (*ledger)->end_time = assembler_.GetEndTime();
     (*ledger)->last_activity_time = GetLastActivityTime();
-    (*ledger)->has_dropped_frames = assembler_.HasLostFrames() || has_reduced_rate_;
+    (*ledger)->has_dropped_frames = assembler_.HasLostFrames() || has_dropped_frames_;
     (*ledger)->CloseLedger(LedgerState::kFinished);
     return Change::kWrite;
   };

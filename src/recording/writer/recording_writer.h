@@ -67,7 +67,9 @@ class RecordingWriter {
   Task<Status> ConfirmSegments();
   Task<Status> ProbeNewReplicas(std::vector<NodeIdentity> write_set, std::shared_ptr<const Segment> segment);
   Task<Status> ReplaceWriteSet(std::vector<NodeIdentity> write_set);
-  Task<Status> StoreReducedRate();
+  // Sets the open ledger's `has_dropped_frames`, from which the listing computes the health.
+  void MarkDroppedFrames();
+  Task<Status> StoreDroppedFrames();
   // Keeps a holder for the backlog of a writer that gets no more frames.
   Task<Status> SendTailUntilClosed();
   Task<Status> CloseLedger();
@@ -94,6 +96,8 @@ class RecordingWriter {
   std::vector<NodeIdentity> write_set_;
   // True while the metadata store may hold another write set. No segment can then be saved.
   bool is_write_set_uncertain_ = false;
+  // True while a change of the write set may still be applied, so that a read cannot end the uncertainty.
+  bool has_unanswered_write_ = false;
   std::set<NodeIdentity> acknowledging_nodes_;  // Of the oldest unsaved segment.
 
   Timestamp last_frame_time_;
@@ -101,7 +105,7 @@ class RecordingWriter {
   bool is_open_ = false;
   bool is_closing_ = false;
   bool is_behind_ = false;
-  bool has_reduced_rate_ = false;
+  bool has_dropped_frames_ = false;
   std::string last_error_;
 
   Channel<bool> wakeups_;
