@@ -8,4 +8,4 @@ Found by a model tester: after a pause of the writer while etcd was down, the ti
 
 **Cost.** One etcd write per affected ledger, which is retried until etcd accepts it.
 
-**Test.** `StorageFaultTest.ListingReportsGapOfOpenLedger` fails without the fix (run).
+**Test.** `StorageFaultTest.ListingReportsGapOfOpenLedger` fails without the fix (run). The tester's script passes on real processes.

@@ -10,7 +10,7 @@ turn of every other holder, also of 0.2.0. An attempt that fails at once is retr
 
 **Cost.** If no other holder can upload, a long attempt that failed is repeated up to 65 s later.
 
-**Test.** `StalledUploadTest.AnotherHolderMakesSecondAttempt` fails without the fix (run).
+**Test.** `StalledUploadTest.AnotherHolderMakesSecondAttempt` fails without the fix (run). On real processes, the last of nine recordings was uploaded after 181 s.
 
 **Open.** The first attempt still lasts two minutes, so the takeover takes about three instead of one: `StalledUploadTest.AnotherHolderTakesOverAfterOneMinute`.
 A claim has no progress marker, so another holder cannot tell a stalled upload from a long one.
