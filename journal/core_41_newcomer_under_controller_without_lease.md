@@ -11,7 +11,7 @@ or superseded controller. The tester's export now has none of the tone.
 
 **Considered.** An update instead of a stop can start a rendition, which needs authority. A flag on each audio packet would let an edge with an outdated state silence a recorded speaker.
 
-**Cost.** From reading: the composite's viewers get no picture until the call has a controller with authority. A meeting that resumes meanwhile is not saved ([FIX-61](fix_61_resumed_meeting_without_lease.md)).
+**Cost.** From reading: the composite's viewers get no picture until the call has a controller with authority. A meeting that resumes meanwhile was not saved ([FIX-61](fix_61_resumed_meeting_without_lease.md)).
 
 **After a failover.** If the controller was replaced before etcd had the pending stop, its successor could not tell a loss from a leave, and recorded a newcomer who had joined within 10 s.
 The controller now notes the loss on five nodes until the record has it. The holders never write that note to etcd, because a controller that is cut off sees a loss too; they keep it for 24 hours.

@@ -1,7 +1,6 @@
 // Joins on the edge of a recorded meeting whose only participant has disconnected, while etcd is down.
 
 #include "base/auth/tokens.h"
-#include "testing/known_issue.h"
 #include "tests/integration/api_test_support.h"
 
 namespace ronde::tools {
@@ -158,8 +157,37 @@ TEST_F(UnrecordedNewcomerTest, DoesNotInterruptRecordingOfResumedMeeting) {
   alice.Connect(edge_index_);
   world_.RunFor(1s);
   EXPECT_EQ(alice.FindLastMessage("call").at("recording"), true);
-  ExpectKnownIssue("FIX-61", CountRecordedPackets(alice) > 0);
+  EXPECT_EQ(CountRecordedPackets(alice), 50);
   EXPECT_TRUE(IsSpeechRecordedOrLossReported(alice));
+  EXPECT_EQ(RequestJson("GET", recording_path_).at("health"), "ok");
+}
+
+TEST_F(UnrecordedNewcomerTest, IsOmittedFromRecordingThatResumesUnderControllerWithLease) {
+  ScriptedParticipant& alice = participants_.back();
+  world_.RunFor(8s);
+  const WallTime join_time = client_host_.GetWallTime();
+  EXPECT_EQ(CountRecordedPackets(Join("newcomer", edge_index_)), 0);
+  world_.RunFor(100s);
+  const WallTime resume_time = client_host_.GetWallTime();
+  alice.Connect(controller_index_);
+  world_.RunFor(1s);
+  EXPECT_EQ(CountRecordedPackets(alice), 50);
+  EXPECT_TRUE(IsSpeechRecordedOrLossReported(alice));
+
+  const boost::json::value recording = RequestJson("GET", recording_path_);
+  EXPECT_EQ(recording.at("health"), "ok");
+  ASSERT_EQ(recording.at("gaps").as_array().size(), 1) << recording;
+  EXPECT_LT(WallTime(TimeDelta(recording.at_pointer("/gaps/0/start_us").as_int64())), join_time);
+  const WallTime gap_end_time(TimeDelta(recording.at_pointer("/gaps/0/end_us").as_int64()));
+  EXPECT_LT(std::chrono::abs(gap_end_time - resume_time), 500ms);
+}
+
+TEST_F(UnrecordedNewcomerTest, SuspendedWriterFinishesWhenEtcdReturns) {
+  world_.RunFor(8s);
+  Join("newcomer", edge_index_);
+  world_.GetMetadataService().SetAvailable(true);
+  world_.RunFor(5s);
+  EXPECT_TRUE(RequestJson("GET", recording_path_).at("writer_node").is_null());
 }
 
 class RejoinedMeetingTest : public UnrecordedNewcomerTest {

@@ -155,7 +155,8 @@ EdgeReportResponse CallController::ApplyReport(NodeIdentity edge_node, EdgeRepor
     edge.has_pending_handover = report.has_pending_handover;
     confirmations_.CheckEdges();
     ApplyConnections(edge_node, report, response);
-    // A connection that ended before its refusal arrived counts as refused.
+    // A connection that ended before its refusal arrived counts as refused. A failed resume is refused by its
+    // supervisor.
     for (Departure& departure : report.departures) {
       if (!departure.is_unadmitted) continue;
       departure.reason = settings_.FindEviction(departure.participant, context_.scheduler.GetWallTime())
@@ -364,7 +365,7 @@ bool CallController::RunMaintenance(EdgeCoverage& edge_coverage) {
   });
   CopySpeakerOrder();
   if (!edges_.empty()) return true;
-  renditions_.StopAllRenditions();
+  renditions_.StopAllRenditions(recording_.MayMeetingResume());
   return false;
 }
 
@@ -396,15 +397,18 @@ void CallController::UpdateState() {
   // The composite would record the newcomers' speech from their edges, and an update of it needs authority.
   if (is_composite_recorded_ && !state.IsRecorded() && recording_.MayHaveRecording() &&
       !context_.membership.HasAuthority())
-    renditions_.StopRendition(kMainComposite);
+    renditions_.StopRendition(kMainComposite, recording_.MayMeetingResume());
   if (recording_.IsRecordingKnown() && context_.membership.HasLease()) {
     renditions_.ApplyDemand(ComputeDemand(state));
     is_composite_recorded_ = state.recording_id.has_value();
+  } else if (state.recording_id && recording_.FindSuspendedWriter()) {
+    renditions_.ResumeRecording(ComputeDemand(state));
+    is_composite_recorded_ = true;
   }
   state.renditions = renditions_.ListStatuses();
   // Without authority no placement is attempted, so a composite without a status counts as refused.
   const bool is_placement_blocked =
-      !context_.membership.HasAuthority() &&
+      !context_.membership.HasAuthority() && !recording_.FindSuspendedWriter() &&
       std::ranges::count(state.renditions, kMainComposite, &RenditionStatus::key) == 0;
   recording_.SetCompositeRefused(is_placement_blocked || renditions_.IsRefused(kMainComposite));
   state.settings_version = settings_.version;
@@ -427,7 +431,9 @@ RenditionDemand CallController::ComputeDemand(const CallState& state) const {
                          .recording_id = state.recording_id,
                          .audio_locations = state.ListAudioLocations(call_id_),
                          .audience_size = roster_.GetParticipantCount(),
-                         .is_recovering = has_resumed_participant_ && IsInRecoveryPeriod()};
+                         .is_recovering = has_resumed_participant_ && IsInRecoveryPeriod(),
+                         .keeps_writer = recording_.MayMeetingResume(),
+                         .suspended_writer = recording_.FindSuspendedWriter()};
   for (const auto& [node, edge] : edges_) {
     demand.keys.insert(edge.demanded_renditions.begin(), edge.demanded_renditions.end());
     for (const auto& [key, viewer] : edge.composite_viewers) demand.AddConsumer(key, viewer);

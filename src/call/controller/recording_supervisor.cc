@@ -156,10 +156,14 @@ bool RecordingSupervisor::HasCallEnded() const {
   return recording_id_ && call_end_time_ && GetCreationTime(*recording_id_) <= *call_end_time_;
 }
 
-bool RecordingSupervisor::IsSuspended() const {
+bool RecordingSupervisor::MayMeetingResume() const {
   const std::optional<PendingStop>& pending_stop = binding_.GetPendingStop();
-  return record_ && meeting_.IsOccupied() && !binding_.IsInProgress() && !HasCallEnded() &&
+  return recording_id_ && !HasCallEnded() &&
          (!pending_stop || pending_stop->reason == StopReason::kParticipantsLost);
+}
+
+bool RecordingSupervisor::IsSuspended() const {
+  return record_ && meeting_.IsOccupied() && !binding_.IsInProgress() && MayMeetingResume();
 }
 
 std::vector<MeetingNote> RecordingSupervisor::ListNotes() const {
@@ -219,10 +223,12 @@ void RecordingSupervisor::HandleChange(const RecordingChange& change) {
   if (on_changed_) on_changed_();
 }
 
-void RecordingSupervisor::HandleWriterStatus(const WriterStatus& status) {
+void RecordingSupervisor::HandleWriterStatus(NodeIdentity writer, const WriterStatus& status) {
   if (status.recording_id != recording_id_ || status.epoch < writer_epoch_ || !binding_.IsInProgress())
     return;
   writer_epoch_ = status.epoch;
+  writer_ = writer;
+  if (suspended_writer_ != writer) suspended_writer_.reset();
   writer_deadline_ = context_.scheduler.GetNow() + kWriterTimeout;
   SetSaveFault(status.fault, status.detail);
   Reconcile();
@@ -268,6 +274,7 @@ void RecordingSupervisor::SetRecordingId(const std::optional<RecordingId>& recor
   save_fault_.reset();
   is_recording_ = expects_writer_ = is_composite_refused_ = false;
   writer_epoch_ = {};
+  writer_ = suspended_writer_ = std::nullopt;
   is_fault_reported_ = false;
   if (observer_ != nullptr) observer_->HandleRecordingChange(call_id_);
 }
@@ -300,6 +307,7 @@ void RecordingSupervisor::UpdateMeeting() {
   binding_.Update(record_ ? &*record_ : nullptr, noted_max_join_time, meeting_);
   if (!video_start_time_) video_start_time_ = binding_.GetMissedVideoTime();
   if (was_in_progress && !binding_.IsInProgress()) next_pending_stop_time_ = now + kPendingStopDelay;
+  if (!binding_.IsInProgress() && MayMeetingResume()) suspended_writer_ = writer_;
   if (IsSuspended()) {
     suspension_time_ = suspension_time_.value_or(now);
   } else {

@@ -43,6 +43,13 @@ class RecordingSupervisor {
   bool MayHaveRecording() const {
     return recording_id_ || lookup_state_ != LookupState::kRead || announced_revision_ > known_revision_;
   }
+  // The recorded meeting has participants, or has lost some.
+  bool MayMeetingResume() const;
+  // Returns the live node that had the writer when the meeting last lost all its participants.
+  std::optional<NodeIdentity> FindSuspendedWriter() const {
+    return suspended_writer_ && !context_.membership.IsRevoked(*suspended_writer_) ? suspended_writer_
+                                                                                   : std::nullopt;
+  }
   // Writes the meeting and the recording into `state`, whose publishers are current.
   void FillState(bool has_confirmed_participant, CallState& state);
   // An end stops every recording that was started before it.
@@ -50,7 +57,7 @@ class RecordingSupervisor {
   void SetCompositeRefused(bool is_refused);
 
   void HandleChange(const RecordingChange& change);
-  void HandleWriterStatus(const WriterStatus& status);
+  void HandleWriterStatus(NodeIdentity writer, const WriterStatus& status);
   // Call a few times per second.
   void RunMaintenance();
 
@@ -153,6 +160,8 @@ class RecordingSupervisor {
   std::optional<TimeRange> unwritten_refusal_;
   std::optional<SaveFault> save_fault_;
   Epoch writer_epoch_{};
+  std::optional<NodeIdentity> writer_;
+  std::optional<NodeIdentity> suspended_writer_;
   Timestamp writer_deadline_;
 
   Backoff backoff_;

@@ -35,10 +35,10 @@ RecordingSupervisors::RecordingSupervisors(const ControllerContext& context,
             Error{ErrorCode::kUnavailable, fmt::format("the controller of call_id={} has moved", call_id)});
       }));
   registrations_.push_back(context.messenger.RegisterHandler<WriterStatusMessage>(
-      [this](const MessageSender&, const WriterStatusMessage& message) {
+      [this](const MessageSender& sender, const WriterStatusMessage& message) {
         const Result<CallId> call_id = ParseCallId(message.status.recording_id);
         const auto entry = call_id ? supervisors_.find(*call_id) : supervisors_.end();
-        if (entry != supervisors_.end()) entry->second.HandleWriterStatus(message.status);
+        if (entry != supervisors_.end()) entry->second.HandleWriterStatus(sender, message.status);
       }));
   registrations_.push_back(context.messenger.RegisterRequestHandler<UploadNotice>(
       [this](const MessageSender&, const UploadNotice& notice, const auto& responder) {

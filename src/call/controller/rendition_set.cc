@@ -71,7 +71,7 @@ void RenditionSet::StopUnneededRenditions(const RenditionDemand& demand) {
       entry.stop_time = entry.supervisor->IsRefused() ? now : now + GetLingerTime(key);
     }
     if ((entry.stop_time && *entry.stop_time <= now) || !SelectContent(key, demand)) {
-      entry.supervisor->StopRendition();
+      entry.supervisor->StopRendition(demand.keeps_writer);
       iterator = entries_.erase(iterator);
       continue;
     }
@@ -92,29 +92,36 @@ void RenditionSet::ApplyDemand(const RenditionDemand& demand) {
       keys_over_cap_.push_back(key);
     }
   }
-  for (auto& [key, entry] : entries_) {
-    if (const auto viewer = demand.sole_viewers.find(key); viewer != demand.sole_viewers.end())
-      entry.sole_viewer = viewer->second;
-    const CompositeTiles content = *SelectContent(key, demand, entry.sole_viewer);
-    const bool is_recorded = key == kMainComposite && demand.recording_id;
-    entry.supervisor->SetSpecification(
-        {content, key.IsComposite() ? CreateOverlay(content, demand) : CompositeOverlay(),
-         is_recorded ? demand.recording_id : std::nullopt,
-         is_recorded ? demand.audio_locations : std::vector<StreamLocation>(), demand.preferred_node,
-         demand.audience_size});
-  }
+  for (auto& [key, entry] : entries_) UpdateSpecification(key, demand, entry);
+}
+
+void RenditionSet::ResumeRecording(const RenditionDemand& demand) {
+  if (!entries_.contains(kMainComposite)) AddRendition(kMainComposite, std::nullopt, demand.is_recovering);
+  UpdateSpecification(kMainComposite, demand, entries_.at(kMainComposite));
+}
+
+void RenditionSet::UpdateSpecification(const RenditionKey& key, const RenditionDemand& demand, Entry& entry) {
+  if (const auto viewer = demand.sole_viewers.find(key); viewer != demand.sole_viewers.end())
+    entry.sole_viewer = viewer->second;
+  const CompositeTiles content = *SelectContent(key, demand, entry.sole_viewer);
+  const bool is_recorded = key == kMainComposite && demand.recording_id;
+  entry.supervisor->SetSpecification(
+      {content, key.IsComposite() ? CreateOverlay(content, demand) : CompositeOverlay(),
+       is_recorded ? demand.recording_id : std::nullopt,
+       is_recorded ? demand.audio_locations : std::vector<StreamLocation>(), demand.preferred_node,
+       demand.audience_size, demand.keeps_writer, is_recorded ? demand.suspended_writer : std::nullopt});
 }
 
 void RenditionSet::HandleNodeRevoked(NodeIdentity node) {
   for (const auto& [key, entry] : entries_) entry.supervisor->HandleNodeRevoked(node);
 }
 
-void RenditionSet::StopRendition(const RenditionKey& key) {
-  if (const auto entry = entries_.extract(key)) entry.mapped().supervisor->StopRendition();
+void RenditionSet::StopRendition(const RenditionKey& key, bool keeps_writer) {
+  if (const auto entry = entries_.extract(key)) entry.mapped().supervisor->StopRendition(keeps_writer);
 }
 
-void RenditionSet::StopAllRenditions() {
-  for (const auto& [key, entry] : entries_) entry.supervisor->StopRendition();
+void RenditionSet::StopAllRenditions(bool keeps_writer) {
+  for (const auto& [key, entry] : entries_) entry.supervisor->StopRendition(keeps_writer);
   entries_.clear();
 }
 

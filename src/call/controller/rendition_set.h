@@ -26,6 +26,10 @@ struct RenditionDemand {
   std::map<RenditionKey, ParticipantId> sole_viewers;
   bool has_recording_fault = false;
   std::map<ParticipantId, TileOwner> owners;  // Of everyone in `names`.
+  // The recorded meeting may resume. See `StartRenditionRequest::keeps_writer`.
+  bool keeps_writer = false;
+  // The node that may still have the recording's writer from before the meeting was lost.
+  std::optional<NodeIdentity> suspended_writer;
 
   void AddConsumer(const RenditionKey& key, ParticipantId viewer) {
     if (ParticipantId& sole_viewer = sole_viewers.try_emplace(key, viewer).first->second;
@@ -44,8 +48,10 @@ class RenditionSet {
   void AdoptRenditions(std::span<const RenditionStatus> statuses);
   void ApplyDemand(const RenditionDemand& demand);
   void HandleNodeRevoked(NodeIdentity node);
-  void StopRendition(const RenditionKey& key);
-  void StopAllRenditions();
+  // For a controller without a lease: applies `demand` only to the composite of its suspended writer.
+  void ResumeRecording(const RenditionDemand& demand);
+  void StopRendition(const RenditionKey& key, bool keeps_writer);
+  void StopAllRenditions(bool keeps_writer);
 
   // Sorted by key.
   std::vector<RenditionStatus> ListStatuses() const;
@@ -63,6 +69,7 @@ class RenditionSet {
   };
 
   void AddRendition(const RenditionKey& key, std::optional<StreamLocation> location, bool is_failover);
+  static void UpdateSpecification(const RenditionKey& key, const RenditionDemand& demand, Entry& entry);
   void StopUnneededRenditions(const RenditionDemand& demand);
 
   const ControllerContext& context_;

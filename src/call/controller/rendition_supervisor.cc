@@ -58,15 +58,20 @@ void RenditionSupervisor::HandleNodeRevoked(NodeIdentity node) {
   timer_.StartAfter({});
 }
 
-void RenditionSupervisor::StopRendition() {
+void RenditionSupervisor::StopRendition(bool keeps_writer) {
   // Requests to one node arrive in order, so this also ends a start that is under way.
   const std::optional<NodeId> node_id = location_ && !awaited_node_ ? location_->origin.id : awaited_node_;
   for (const std::optional<NodeId>& host : {node_id, successor_}) {
-    if (host)
-      context_.messenger.Call(*host,
-                              StopRenditionRequest{call_id_, key_, context_.membership.GetViewVersion()},
-                              kRequestTimeout, [](const Status&) {});
+    if (host) SendStopRequest(*host, keeps_writer);
   }
+  // A resume can have succeeded without a response.
+  if (resumed_node_ && resumed_node_ != node_id) SendStopRequest(*resumed_node_, keeps_writer);
+}
+
+void RenditionSupervisor::SendStopRequest(NodeId node_id, bool keeps_writer) {
+  context_.messenger.Call(
+      node_id, StopRenditionRequest{call_id_, key_, context_.membership.GetViewVersion(), keeps_writer},
+      kRequestTimeout, [](const Status&) {});
 }
 
 std::optional<RenditionStatus> RenditionSupervisor::GetStatus() const {
@@ -75,7 +80,44 @@ std::optional<RenditionStatus> RenditionSupervisor::GetStatus() const {
   return std::nullopt;
 }
 
+void RenditionSupervisor::RequestResume() {
+  const std::optional<NodeIdentity>& writer = specification_->suspended_writer;
+  if (!writer || is_resuming_ || context_.membership.IsRevoked(*writer)) return;
+  // With authority, an ordinary request updates a rendition whose location is known.
+  if (location_ &&
+      (location_->origin != writer || context_.membership.HasAuthority() || !has_unsent_changes_))
+    return;
+  resumed_node_ = writer->id;
+  is_resuming_ = true;
+  has_unsent_changes_ = false;
+  context_.messenger.Call(
+      writer->id, ResumeRecordingRequest{CreateRequest()}, kRequestTimeout,
+      resume_guard_.Bind(std::bind_front(&RenditionSupervisor::HandleResumeResponse, this)));
+}
+
+void RenditionSupervisor::HandleResumeResponse(const Result<StartRenditionResponse>& response) {
+  is_resuming_ = false;
+  if (!response) {
+    if (!context_.membership.HasAuthority() && !awaited_node_ && !is_reading_owner_) {
+      has_unsent_changes_ = true;
+      // A composite that may be running must keep its location, so that it can be stopped.
+      if (!location_ || response.GetError().code == ErrorCode::kNotFound)
+        Refuse(DeliveryReason::kControlPlaneUnavailable);
+    }
+    return;
+  }
+  if (location_) return;
+  guard_.CancelCallbacks();
+  is_reading_owner_ = false;
+  if (const std::optional<NodeId> candidate = std::exchange(awaited_node_, std::nullopt);
+      candidate && candidate != resumed_node_)
+    SendStopRequest(*candidate, /*keeps_writer=*/false);
+  SetLocation(response->location);
+  timer_.StartAfter({});
+}
+
 void RenditionSupervisor::Advance() {
+  RequestResume();
   // Otherwise another node may control the call by now.
   if (!context_.membership.HasAuthority()) return timer_.StartAfter(kErrorRetryInterval);
   if (!location_ || context_.membership.IsRevoked(location_->origin)) return PlaceRendition();

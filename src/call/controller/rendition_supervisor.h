@@ -21,6 +21,9 @@ struct RenditionSpecification {
   std::vector<StreamLocation> audio_locations;  // Empty without a recording.
   std::optional<NodeId> preferred_node;
   size_t audience_size = 0;
+  // See `RenditionDemand`.
+  bool keeps_writer = false;
+  std::optional<NodeIdentity> suspended_writer;  // Absent without a recording.
 };
 
 // Keeps one rendition running somewhere in the cluster: admits and places it, refreshes it, moves it when
@@ -39,7 +42,7 @@ class RenditionSupervisor {
   void MarkAsStarted() { has_run_ = true; }
   void HandleNodeRevoked(NodeIdentity node);
   // Frees the rendition's slot. Destroy this object afterwards.
-  void StopRendition();
+  void StopRendition(bool keeps_writer);
 
   // Returns nothing while the rendition is starting for the first time.
   std::optional<RenditionStatus> GetStatus() const;
@@ -47,6 +50,11 @@ class RenditionSupervisor {
 
  private:
   void Advance();
+  void SendStopRequest(NodeId node_id, bool keeps_writer);
+  // Sends the specification to the node of its suspended writer. A placement runs beside it, and cannot
+  // acquire the rendition while that node owns it.
+  void RequestResume();
+  void HandleResumeResponse(const Result<StartRenditionResponse>& response);
   void PlaceRendition();
   // The best first. Nodes of release 0.2.0 are last if they could discard the recording's buffer.
   std::vector<NodeId> RankCandidates(std::span<const PlacementNode> nodes) const;
@@ -89,6 +97,8 @@ class RenditionSupervisor {
   std::optional<NodeId> successor_;
   bool has_unsent_changes_ = false;
   bool is_reading_owner_ = false;
+  std::optional<NodeId> resumed_node_;  // Of the last `RequestResume`.
+  bool is_resuming_ = false;
   bool is_known_to_be_stopped_ = false;
   // When a failover may place the rendition, after those of a higher priority.
   std::optional<Timestamp> failover_time_;
@@ -97,6 +107,7 @@ class RenditionSupervisor {
   Timer timer_;
   CallbackGuard guard_;
   CallbackGuard handover_guard_;
+  CallbackGuard resume_guard_;
 };
 
 }  // namespace ronde

@@ -34,6 +34,8 @@ class RecordingSink {
   // Takes a speaker's Opus packet that waits in a backlog for the mix of `time`. It is saved, as late audio,
   // only if this node fails before that time.
   virtual void ReplicateQueuedAudio(CaptureTime time, const Frame& packet) = 0;
+  // Saves the frames so far. The next keyframe continues the recording, and the time until then is no fault.
+  virtual void SuspendWriting() = 0;
   // `callback` runs if the recording's stop finishes the sink before its owner does, and may still write.
   virtual void SetFinishCallback(std::function<void()> callback) = 0;
 };

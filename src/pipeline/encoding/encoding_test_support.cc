@@ -16,6 +16,7 @@ class TestSink : public RecordingSink {
   ~TestSink() override { recording_.is_finished = true; }
   void WriteFrame(const FramePointer& frame) override { recording_.frames.push_back(frame); }
   void MarkReducedRate() override {}
+  void SuspendWriting() override {}
   void MarkActivity(Timestamp) override {}
   void WriteAudio(CaptureTime time, const FramePointer& packet) override {
     recording_.audio.emplace_back(time, packet);

@@ -20,6 +20,8 @@ constexpr TimeDelta kInputTimeout = 2s;
 constexpr TimeDelta kInputPollInterval = 50ms;
 // Includes the wait for `GetEarliestHandoverTime`.
 constexpr TimeDelta kReleaseTimeout = 800ms;
+// The SDK tries to resume for 120 s. A longer time holds a slot for longer.
+constexpr TimeDelta kMaxSuspensionDuration = 125s;
 
 bool IsOutsideReserve(const Membership& membership, const StartRenditionRequest& request) {
   if (request.admission_class == AdmissionClass::kFailover || request.predecessor) return true;
@@ -35,7 +37,7 @@ struct RenditionHost::Rendition {
   void ApplyRequest() {
     if (producer) producer->SetContent(request);
     if (!IsRunning()) return;
-    output->SetRecording(request.recording_id);
+    output->SetRecording(request.recording_id, request.keeps_writer);
     output->MarkRecordingActivity(last_use_time);
   }
   bool IsRunning() const { return output && output->IsWriting(); }
@@ -45,6 +47,8 @@ struct RenditionHost::Rendition {
   StartRenditionRequest request;
   NodeIdentity requester;
   Timestamp last_use_time;
+  // Set while the rendition exists only for its suspended writer.
+  std::optional<std::string> stop_reason;
 
   // Until the ownership is acquired.
   Registration acquisition;
@@ -71,6 +75,8 @@ RenditionHost::RenditionHost(RenditionEnvironment environment, Messenger& messen
       idle_timer_(environment_.scheduler, [this] { StopIdleRenditions(); }),
       start_handler_(messenger.RegisterRequestHandler<StartRenditionRequest>(
           std::bind_front(&RenditionHost::HandleStartRequest, this))),
+      resume_handler_(messenger.RegisterRequestHandler<ResumeRecordingRequest>(
+          std::bind_front(&RenditionHost::HandleResumeRequest, this))),
       stop_handler_(messenger.RegisterRequestHandler<StopRenditionRequest>(
           [this](const NodeIdentity& sender, const StopRenditionRequest& request, const auto& responder) {
             responder(HandleStopRequest(sender, request));
@@ -109,6 +115,10 @@ void RenditionHost::HandleStartRequest(const NodeIdentity& sender, StartRenditio
   const RenditionId id{request.call_id, request.key};
   if (const Status status = CheckController(sender, id, request.view_version); !status)
     return responder(status.GetError());
+  if (const auto entry = renditions_.find(id);
+      entry != renditions_.end() && entry->second->stop_reason &&
+      !entry->second->output->KeepsSuspendedWriter(request.recording_id, request.keeps_writer))
+    FinishSuspendedWriter(id);
   const bool is_new = !renditions_.contains(id);
   if (is_new) {
     if (const std::optional<StartOutcome> refusal = AdmitRendition(id, request)) {
@@ -117,6 +127,7 @@ void RenditionHost::HandleStartRequest(const NodeIdentity& sender, StartRenditio
   }
   Rendition& rendition = *renditions_.at(id);
   rendition.last_use_time = environment_.scheduler.GetNow();
+  rendition.stop_reason.reset();
   if (sender != rendition.requester || request.version >= rendition.request.version) {
     rendition.requester = sender;
     rendition.request = std::move(request);
@@ -145,11 +156,27 @@ void RenditionHost::HandleStartRequest(const NodeIdentity& sender, StartRenditio
   }
 }
 
+void RenditionHost::HandleResumeRequest(const NodeIdentity& sender, ResumeRecordingRequest resume,
+                                        Responder responder) {
+  const StartRenditionRequest& request = resume.request;
+  if (const Status status = ValidateStartRequest(request); !status) return responder(status.GetError());
+  const auto entry = renditions_.find({request.call_id, request.key});
+  if (request.recording_id && entry != renditions_.end() && entry->second->IsRunning()) {
+    const RenditionOutput& output = *entry->second->output;
+    if (output.GetRecordingId() == request.recording_id ||
+        output.KeepsSuspendedWriter(request.recording_id, request.keeps_writer))
+      return HandleStartRequest(sender, std::move(resume.request), std::move(responder));
+  }
+  responder(
+      Error{ErrorCode::kNotFound, fmt::format("call_id={} has no writer on this node", request.call_id)});
+}
+
 Status RenditionHost::HandleStopRequest(const NodeIdentity& sender, const StopRenditionRequest& request) {
   if (Status status = ValidateRenditionId(request.call_id, request.key); !status) return status;
   const RenditionId id{request.call_id, request.key};
   if (Status status = CheckController(sender, id, request.view_version); !status) return status;
-  if (renditions_.contains(id)) StopRendition(id, "requested");
+  if (renditions_.contains(id))
+    request.keeps_writer ? SuspendRendition(id, "requested") : StopRendition(id, "requested");
   return kOk;
 }
 
@@ -341,6 +368,40 @@ void RenditionHost::StopRendition(const RenditionId& id, std::string_view reason
   ownership_registry_.ReleaseOwnership(id);
 }
 
+void RenditionHost::SuspendRendition(const RenditionId& id, std::string_view reason) {
+  Rendition& rendition = *renditions_.at(id);
+  if (!rendition.IsRunning() ||
+      (!rendition.output->GetRecordingId() && !rendition.output->GetSuspendedRecording()))
+    return StopRendition(id, reason);
+  rendition.stop_reason = reason;
+  rendition.request = {.call_id = id.call_id,
+                       .key = id.key,
+                       .version = rendition.request.version,
+                       .view_version = rendition.request.view_version,
+                       .keeps_writer = true};
+  rendition.ApplyRequest();
+  rendition.output->ClearCache();
+  CheckSuspendedWriter(id);
+}
+
+void RenditionHost::CheckSuspendedWriter(const RenditionId& id) {
+  const auto handle_probe = [this, id](const Status& status) {
+    const auto entry = renditions_.find(id);
+    if (entry == renditions_.end() || !entry->second->IsRunning()) return;
+    const std::optional<SuspendedRecording>& recording = entry->second->output->GetSuspendedRecording();
+    if (recording &&
+        (status || environment_.scheduler.GetNow() - recording->suspension_time >= kMaxSuspensionDuration))
+      FinishSuspendedWriter(id);
+  };
+  ownership_registry_.ProbeStore(id, guard_.Bind(handle_probe));
+}
+
+void RenditionHost::FinishSuspendedWriter(const RenditionId& id) {
+  const Rendition& rendition = *renditions_.at(id);
+  rendition.stop_reason ? StopRendition(id, *rendition.stop_reason)
+                        : rendition.output->SetRecording(std::nullopt);
+}
+
 void RenditionHost::RequestPresence(const RenditionId& id, const Rendition& rendition) {
   const auto handle_response = [this, id](const Result<bool>& has_participants) {
     const auto entry = renditions_.find(id);
@@ -359,6 +420,8 @@ void RenditionHost::StopIdleRenditions() {
   std::vector<RenditionId> idle_ids;
   for (const auto& [id, rendition] : renditions_) {
     if (!rendition->IsRunning()) continue;
+    if (rendition->output->GetSuspendedRecording()) CheckSuspendedWriter(id);
+    if (rendition->stop_reason) continue;
     Timestamp& last_use_time = rendition->last_use_time;
     if (rendition->output->HasSubscribers()) last_use_time = now;
     if (rendition->output->GetRecordingId()) {
@@ -367,7 +430,7 @@ void RenditionHost::StopIdleRenditions() {
     }
     if (now - last_use_time >= kIdleTimeout) idle_ids.push_back(id);
   }
-  for (const RenditionId& id : idle_ids) StopRendition(id, "idle");
+  for (const RenditionId& id : idle_ids) SuspendRendition(id, "idle");
 }
 
 }  // namespace ronde

@@ -46,6 +46,7 @@ class RenditionHost {
   using Responder = Messenger::ResponseCallback<StartRenditionRequest>;
 
   void HandleStartRequest(const NodeIdentity& sender, StartRenditionRequest request, Responder responder);
+  void HandleResumeRequest(const NodeIdentity& sender, ResumeRecordingRequest resume, Responder responder);
   Status HandleStopRequest(const NodeIdentity& sender, const StopRenditionRequest& request);
   void HideFrozenTile(const HideFrozenTileMessage& message);
   Status CheckSender(const NodeIdentity& sender) const;
@@ -66,6 +67,12 @@ class RenditionHost {
   // Frees the slot, and answers the requests that wait for the start with `response`.
   void RemoveRendition(const RenditionId& id, const Result<StartRenditionResponse>& response);
   void StopRendition(const RenditionId& id, std::string_view reason);
+  // Stops a rendition without a writer. Any other only loses its inputs until `FinishSuspendedWriter`,
+  // because its restart would need the metadata store.
+  void SuspendRendition(const RenditionId& id, std::string_view reason);
+  // Calls `FinishSuspendedWriter` if the metadata store answers, or nobody can resume any more.
+  void CheckSuspendedWriter(const RenditionId& id);
+  void FinishSuspendedWriter(const RenditionId& id);
   void RequestPresence(const RenditionId& id, const Rendition& rendition);
   void StopIdleRenditions();
 
@@ -78,6 +85,7 @@ class RenditionHost {
   std::map<RenditionId, std::unique_ptr<Rendition>> renditions_;
   Timer idle_timer_;
   Registration start_handler_;
+  Registration resume_handler_;
   Registration stop_handler_;
   Registration release_handler_;
   Registration audio_offer_handler_;

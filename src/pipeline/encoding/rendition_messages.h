@@ -60,9 +60,24 @@ struct StartRenditionRequest {
   std::optional<StreamLocation> failed_location;
   // The call asks for this node, so the other nodes may hold its part of the reserve.
   bool is_pinned = false;
+  // The recorded meeting may resume, so a request without `recording_id` only suspends the writer. Release
+  // 0.2.0 finishes it.
+  bool keeps_writer = false;
 
   RONDE_SERIALIZE(call_id, key, admission_class, layout, tiles, overlay, recording_id, audio_locations,
-                  version, predecessor, view_version, stopped_epoch, failed_location, is_pinned)
+                  version, predecessor, view_version, stopped_epoch, failed_location, is_pinned, keeps_writer)
+};
+
+// Applies `request` if the node has the writer of its recording, and fails with kNotFound otherwise. It
+// starts nothing, so it needs neither the metadata store nor a sender with authority. Release 0.2.0 has no
+// handler.
+struct ResumeRecordingRequest {
+  static constexpr MessageType kType{"encoding.resume_recording", Lane::kControl};
+  using Response = StartRenditionResponse;
+
+  StartRenditionRequest request;
+
+  RONDE_SERIALIZE(request)
 };
 
 // From a recorded composite that has neither requests nor input, to its edges. The response is true if the
@@ -129,8 +144,10 @@ struct StopRenditionRequest {
   CallId call_id;
   RenditionKey key;
   ViewVersion view_version{};
+  // The recorded meeting may resume, so the writer is suspended until the metadata store answers.
+  bool keeps_writer = false;
 
-  RONDE_SERIALIZE(call_id, key, view_version)
+  RONDE_SERIALIZE(call_id, key, view_version, keeps_writer)
 };
 
 }  // namespace ronde

@@ -51,16 +51,28 @@ void RenditionOutput::StartWriting(Epoch epoch) {
                                                   }});
 }
 
-void RenditionOutput::SetRecording(const std::optional<std::string>& recording_id) {
+void RenditionOutput::SetRecording(const std::optional<std::string>& recording_id, bool keeps_writer) {
+  if (!KeepsSuspendedWriter(recording_id, keeps_writer)) suspended_recording_.reset();
   if (recording_id == recording_id_) return;
-  recording_id_ = recording_id;
+  const std::optional<std::string> previous_id = std::exchange(recording_id_, recording_id);
   FlushRecordingAudio();
+  if (!recording_id && keeps_writer) {
+    recording_sink_->SuspendWriting();
+    suspended_recording_ = {*previous_id, std::move(recording_sink_), environment_.scheduler.GetNow()};
+  }
   recording_sink_.reset();
   if (!recording_id) return;
-  recording_sink_ =
-      environment_.create_recording_sink(*recording_id, GetLocation().epoch, [this] { RequestKeyframe(); });
+  recording_sink_ = suspended_recording_
+                        ? std::move(std::exchange(suspended_recording_, std::nullopt)->sink)
+                        : environment_.create_recording_sink(*recording_id, GetLocation().epoch,
+                                                             [this] { RequestKeyframe(); });
   recording_sink_->SetFinishCallback([this] { FlushRecordingAudio(); });
   needs_keyframe_ = true;
+}
+
+bool RenditionOutput::KeepsSuspendedWriter(const std::optional<std::string>& recording_id,
+                                           bool keeps_writer) const {
+  return suspended_recording_ && (recording_id ? recording_id == suspended_recording_->id : keeps_writer);
 }
 
 void RenditionOutput::FlushRecordingAudio() {

@@ -19,6 +19,12 @@ struct RenditionOutputCallbacks {
   std::function<void()> on_frame_recorded;
 };
 
+struct SuspendedRecording {
+  std::string id;
+  std::unique_ptr<RecordingSink> sink;
+  Timestamp suspension_time;
+};
+
 // Encodes the pictures of one rendition and epoch, and writes the frames to the subscribers and the recording
 // while the node has its lease.
 class RenditionOutput {
@@ -32,8 +38,12 @@ class RenditionOutput {
 
   // Each callback is optional, and runs from a scheduler task.
   void SetCallbacks(RenditionOutputCallbacks callbacks) { callbacks_ = std::move(callbacks); }
-  // A change finishes the previous recording.
-  void SetRecording(const std::optional<std::string>& recording_id);
+  // A change finishes the previous recording. With `keeps_writer` and no `recording_id` it is suspended
+  // instead, and a later call with its ID continues its ledger.
+  void SetRecording(const std::optional<std::string>& recording_id, bool keeps_writer = false);
+  // Whether a writer is suspended, and outlasts `SetRecording` with these arguments.
+  bool KeepsSuspendedWriter(const std::optional<std::string>& recording_id, bool keeps_writer) const;
+  const std::optional<SuspendedRecording>& GetSuspendedRecording() const { return suspended_recording_; }
 
   bool IsReady() const { return IsWriting() && !is_encoding_; }
   // Requires `IsReady`. Completes the stamp with the rendition, the writer and the epoch.
@@ -84,6 +94,7 @@ class RenditionOutput {
   const std::unique_ptr<VideoEncoder> encoder_;
   std::optional<std::string> recording_id_;
   std::unique_ptr<RecordingSink> recording_sink_;
+  std::optional<SuspendedRecording> suspended_recording_;
   KeyframeRequestLimiter keyframe_limiter_;
   MissedPictureMonitor missed_pictures_;
   Timestamp last_keyframe_time_;

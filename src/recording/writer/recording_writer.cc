@@ -77,8 +77,9 @@ Task<Status> RecordingWriter::WriteLedger() {
 }
 
 bool RecordingWriter::AddFrame(const FramePointer& frame) {
-  if (flush_deadline_) return false;
-  if (IsEncoderStalled(kMaxEncoderPause)) assembler_.MarkMissingFrames();
+  if (flush_deadline_ || (is_suspended_ && !frame->is_keyframe)) return false;
+  if (!std::exchange(is_suspended_, false) && IsEncoderStalled(kMaxEncoderPause))
+    assembler_.MarkMissingFrames();
   last_frame_time_ = context_.scheduler.GetNow();
   if (last_activity_time_) {
     const CaptureTime time = frame->position.capture_time - (last_frame_time_ - *last_activity_time_);
@@ -145,15 +146,20 @@ void RecordingWriter::FinishLedger() {
   if (flush_deadline_) return;
   if (on_finish_) on_finish_();
   tail_sender_.MarkQueueFlushed();
-  if (IsEncoderStalled(kMaxEncoderPause)) assembler_.MarkMissingFrames();
   flush_deadline_ = context_.scheduler.GetNow() + kFlushTimeout;
+  is_suspended_ ? WakeTask() : SuspendWriting();
+}
+
+void RecordingWriter::SuspendWriting() {
+  if (std::exchange(is_suspended_, true)) return;
+  if (IsEncoderStalled(kMaxEncoderPause)) assembler_.MarkMissingFrames();
   if (is_behind_) background_tasks_.AddTask(SendTailUntilClosed());
   assembler_.FlushSegment();
   WakeTask();
 }
 
 Task<Status> RecordingWriter::SendTailUntilClosed() {
-  while (!is_closing_) {
+  while (is_suspended_ && !is_closing_) {
     tail_sender_.SendFrames(ledger_id_, write_set_);
     co_await SleepFor(context_.scheduler, kFinishedTailInterval);
   }
@@ -161,7 +167,7 @@ Task<Status> RecordingWriter::SendTailUntilClosed() {
 }
 
 std::optional<WriterStatus> RecordingWriter::UpdateStatus() {
-  if (flush_deadline_) return std::nullopt;
+  if (is_suspended_) return std::nullopt;
   TimeDelta delay{};
   if (const std::shared_ptr<const Segment> segment = assembler_.GetOldestSegment()) {
     delay = assembler_.GetEndTime().value_or(segment->info.end_time) - segment->info.end_time +

@@ -42,6 +42,8 @@ class RecordingWriter {
   std::optional<WallTime> GetLastActivityTime() const;
   // `callback` runs at the start of the first `FinishLedger`, and may still add audio.
   void SetFinishCallback(std::function<void()> callback) { on_finish_ = std::move(callback); }
+  // See `RecordingSink::SuspendWriting`.
+  void SuspendWriting();
   // Takes no more frames, saves the buffered ones for at most kFlushTimeout and closes the ledger.
   void FinishLedger();
   bool IsOpening() const { return !is_open_; }
@@ -49,7 +51,7 @@ class RecordingWriter {
   bool AdoptsTail(const LedgerId& ledger_id) const { return config_.failed_ledger == ledger_id; }
   // The saved segments that readers may be told of.
   uint32_t GetConfirmedCount() const { return confirmed_count_; }
-  // Returns nothing once the writer is finishing.
+  // Returns nothing while the writer is suspended or finishing.
   std::optional<WriterStatus> UpdateStatus();
 
  private:
@@ -103,6 +105,7 @@ class RecordingWriter {
   Timestamp last_frame_time_;
   std::optional<Timestamp> last_activity_time_;
   bool is_open_ = false;
+  bool is_suspended_ = false;
   bool is_closing_ = false;
   bool is_behind_ = false;
   bool has_dropped_frames_ = false;

@@ -47,6 +47,10 @@ class WriterSink : public RecordingSink {
     if (const auto writer = writer_.lock()) writer->AddLateAudio(time, packet);
   }
 
+  void SuspendWriting() override {
+    if (const auto writer = writer_.lock()) writer->SuspendWriting();
+  }
+
   void SetFinishCallback(std::function<void()> callback) override {
     if (const auto writer = writer_.lock()) writer->SetFinishCallback(std::move(callback));
   }
