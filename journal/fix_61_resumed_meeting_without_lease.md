@@ -17,3 +17,5 @@ so it was undone. A paused controller now regains its lease while etcd is down, 
 too, while a newcomer's room may need the same composite. Reverting CORE-41's fix instead would record a participant who is told `recording: false`.
 
 **Tests.** `UnrecordedNewcomerTest.DoesNotInterruptRecordingOfResumedMeeting`, which was the expected failure, `IsOmittedFromRecordingThatResumesUnderControllerWithLease` and `SuspendedWriterFinishesWhenEtcdReturns`.
+A review found that the controller never set `keeps_writer` in a start request, so a newcomer who viewed the composite finished the writer: `KeepsWriterSuspendedWhileItViewsTheComposite`.
+Expected failures: `ResumedMeetingIsRecordedIfEtcdFailsAfterCompositeHasStopped` and `RejoinedMeetingTest.IsRecordedWithoutEtcd`. A writer of 0.2.0 has no test.

@@ -11,4 +11,7 @@ or three known nodes do not answer. The time comes from etcd, so a later restart
 
 **Tests.** `RestoredListingTest`. On real nodes, no wrong listing was complete.
 
+**Meeting notes.** From reading: a note's holder took such a listing for complete, and discarded the note. A waiting recording whose record returned later then recorded the next meeting.
+The holder now keeps the note and retries while the listing is incomplete, also because of an unreadable record. `MeetingNoteRestoreTest` checks it; it was not run on real nodes.
+
 **Open** ([OP-36](op_36_mute_during_restore.md)). The listing does not wait over 10 minutes, or over 20 s for nodes that were added after the backup.

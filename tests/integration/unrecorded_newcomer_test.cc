@@ -1,6 +1,7 @@
 // Joins on the edge of a recorded meeting whose only participant has disconnected, while etcd is down.
 
 #include "base/auth/tokens.h"
+#include "testing/known_issue.h"
 #include "tests/integration/api_test_support.h"
 
 namespace ronde::tools {
@@ -190,6 +191,31 @@ TEST_F(UnrecordedNewcomerTest, SuspendedWriterFinishesWhenEtcdReturns) {
   EXPECT_TRUE(RequestJson("GET", recording_path_).at("writer_node").is_null());
 }
 
+TEST_F(UnrecordedNewcomerTest, KeepsWriterSuspendedWhileItViewsTheComposite) {
+  ScriptedParticipant& alice = participants_.back();
+  world_.RunFor(8s);
+  Join("newcomer", edge_index_).SendMessage(R"({"type": "view", "view": {"layout": "composite"}})");
+  world_.RunFor(15s);
+  alice.Connect(edge_index_);
+  world_.RunFor(1s);
+  EXPECT_EQ(CountRecordedPackets(alice), 50);
+  world_.RunFor(15s);
+  EXPECT_EQ(alice.FindLastMessage("call").at("recording_fault"), nullptr);
+}
+
+TEST_F(UnrecordedNewcomerTest, ResumedMeetingIsRecordedIfEtcdFailsAfterCompositeHasStopped) {
+  ScriptedParticipant& alice = participants_.back();
+  world_.GetMetadataService().SetAvailable(true);
+  world_.RunFor(8s);
+  Join("newcomer", edge_index_);
+  world_.RunFor(15s);
+  world_.GetMetadataService().SetAvailable(false);
+  alice.Connect(edge_index_);
+  world_.RunFor(1s);
+  ExpectKnownIssue("FIX-61", CountRecordedPackets(alice) > 0);
+  EXPECT_TRUE(IsSpeechRecordedOrLossReported(alice));
+}
+
 class RejoinedMeetingTest : public UnrecordedNewcomerTest {
  protected:
   RejoinedMeetingTest() : UnrecordedNewcomerTest(/*sends_leave=*/true) {}
@@ -198,6 +224,11 @@ class RejoinedMeetingTest : public UnrecordedNewcomerTest {
 TEST_F(RejoinedMeetingTest, IsRecordedOrReportedUnderControllerWithLease) {
   world_.RunFor(3s);
   EXPECT_TRUE(IsSpeechRecordedOrLossReported(Join("alice", edge_index_)));
+}
+
+TEST_F(RejoinedMeetingTest, IsRecordedWithoutEtcd) {
+  world_.RunFor(3s);
+  ExpectKnownIssue("FIX-61", CountRecordedPackets(Join("alice", edge_index_)) > 0);
 }
 
 TEST_F(RejoinedMeetingTest, IsRecordedOrReportedUnderControllerWithoutLease) {

@@ -95,12 +95,20 @@ Task<bool> MeetingNoteHolder::WriteAbandonedNotes() {
         continue;
       }
       const Status status = co_await WriteNote(*note);
-      if (!status) break;
-      store.RemoveNote(note->id);
+      if (status) {
+        store.RemoveNote(note->id);
+        continue;
+      }
+      if (status.GetError().code != ErrorCode::kNotFound) break;
+      // Postpones the retry, so that other notes proceed. The author may have changed or withdrawn the note.
+      for (const MeetingNote& current_note : store.ListNotes(note->call_id)) {
+        if (current_note.id == note->id) store.StoreNote(current_note, context_.scheduler.GetNow());
+      }
     }
   }
 }
 
+// Fails with kNotFound if the catalog may lack a recording of `note`, as after a restore.
 Task<Status> MeetingNoteHolder::WriteNote(MeetingNote note) {
   using Change = RecordingCatalog::Change;
   if (!note.unadmitted_identities.empty()) {
@@ -117,21 +125,25 @@ Task<Status> MeetingNoteHolder::WriteNote(MeetingNote note) {
   const WallTime first_time = note.GetFirstTime();
   // An earlier recording has had its meeting, or has stopped waiting for one.
   RecordingQuery query{note.call_id, CreateRecordingId(note.call_id, first_time - kArmedTimeout, 0)};
+  bool is_complete = true;
   while (query.start_after) {
     Channel<Result<RecordingPage>> pages;
     recording_service_.ListRecordings(query, pages.CreateCallback());
     const Result<RecordingPage> page = co_await pages.Receive();
     if (!page) co_return page.GetError();
+    is_complete &= page->is_complete;
     for (const RecordingSummary& summary : page->recordings) {
       const bool is_concurrent = summary.start_time <= note.last_occupied_time &&
                                  summary.stop_time.value_or(first_time) >= first_time;
       if (note.unsaved_meeting ? summary.id != note.unsaved_meeting->recording_id : !is_concurrent) continue;
       const Result<StoredRecording> stored = co_await recording_service_.UpdateRecord(summary.id, apply_note);
       if (!stored) co_return stored.GetError();
+      if (note.unsaved_meeting) co_return kOk;
     }
     query.start_after = page->next_start_after;
   }
-  co_return kOk;
+  if (is_complete) co_return kOk;
+  co_return Error{ErrorCode::kNotFound, "the catalog may lack recordings of call_id=" + note.call_id};
 }
 
 }  // namespace ronde
