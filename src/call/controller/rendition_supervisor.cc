@@ -264,7 +264,8 @@ StartRenditionRequest RenditionSupervisor::CreateRequest() const {
           .view_version = context_.membership.GetViewVersion(),
           .stopped_epoch = stopped_epoch_,
           .failed_location =
-              location_ && context_.membership.IsRevoked(location_->origin) ? location_ : std::nullopt};
+              location_ && context_.membership.IsRevoked(location_->origin) ? location_ : std::nullopt,
+          .keeps_writer = specification_->keeps_writer};
 }
 
 void RenditionSupervisor::HandleResponse(const Result<StartRenditionResponse>& response) {
