@@ -16,6 +16,9 @@ Until then, `encoding.resume_recording` continues the same ledger, and needs nei
 so it was undone. A paused controller now regains its lease while etcd is down, and a controller with authority also stops a composite that nothing demands. A fix must suspend the writer in that case
 too, while a newcomer's room may need the same composite. Reverting CORE-41's fix instead would record a participant who is told `recording: false`.
 
+Suspending an idle composite too was undone: without a controller, its node cannot tell a leave from a loss, and kept the slot after the last leave (`OutlastsSilenceWhileEtcdIsDownButNotTheLastLeave`).
+A composite that gets no request for 10 s therefore still stops.
+
 **Tests.** `UnrecordedNewcomerTest.DoesNotInterruptRecordingOfResumedMeeting`, which was the expected failure, `IsOmittedFromRecordingThatResumesUnderControllerWithLease` and `SuspendedWriterFinishesWhenEtcdReturns`.
 A review found that the controller never set `keeps_writer` in a start request, so a newcomer who viewed the composite finished the writer: `KeepsWriterSuspendedWhileItViewsTheComposite`.
 Expected failures: `ResumedMeetingIsRecordedIfEtcdFailsAfterCompositeHasStopped` and `RejoinedMeetingTest.IsRecordedWithoutEtcd`. A writer of 0.2.0 has no test.

@@ -216,6 +216,16 @@ TEST_F(UnrecordedNewcomerTest, ResumedMeetingIsRecordedIfEtcdFailsAfterComposite
   EXPECT_TRUE(IsSpeechRecordedOrLossReported(alice));
 }
 
+TEST_F(UnrecordedNewcomerTest, ResumedMeetingIsRecordedAfterIdleTimeoutOfComposite) {
+  ScriptedParticipant& alice = participants_.back();
+  ExpireControllerLease();
+  world_.RunFor(30s);
+  alice.Connect(edge_index_);
+  world_.RunFor(1s);
+  ExpectKnownIssue("FIX-61", CountRecordedPackets(alice) > 0);
+  EXPECT_TRUE(IsSpeechRecordedOrLossReported(alice));
+}
+
 class RejoinedMeetingTest : public UnrecordedNewcomerTest {
  protected:
   RejoinedMeetingTest() : UnrecordedNewcomerTest(/*sends_leave=*/true) {}

@@ -430,7 +430,7 @@ void RenditionHost::StopIdleRenditions() {
     }
     if (now - last_use_time >= kIdleTimeout) idle_ids.push_back(id);
   }
-  for (const RenditionId& id : idle_ids) SuspendRendition(id, "idle");
+  for (const RenditionId& id : idle_ids) StopRendition(id, "idle");
 }
 
 }  // namespace ronde
