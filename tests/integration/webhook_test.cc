@@ -152,6 +152,62 @@ TEST_F(UnreportedStayTest, StayOutlastsCrashOfItsEdge) {
   ExpectKnownIssue("CORE-60", std::ranges::count(descriptions, "participant.joined carol") == 1);
 }
 
+// While etcd is down, Alice joins on a partitioned edge, and resumes on another node.
+class PartitionedJoinTest : public ApiTest {
+ protected:
+  void SetUp() override {
+    // Its second "participant.joined" shows that the edge has reached the controller again.
+    Join("host", node_indexes_[3]);
+    world_.RunFor(3s);
+    world_.GetMetadataService().SetAvailable(false);
+    ASSERT_TRUE(cluster_.SetNodePartition(node_indexes_[3], true, true));
+    alice_.Connect(node_indexes_[3]);
+    world_.RunFor(1s);
+    ASSERT_FALSE(alice_.GetResumeToken().empty());
+    alice_.Connect(node_indexes_[1]);
+    world_.RunFor(3s);
+    ASSERT_TRUE(alice_.IsInCall());
+  }
+  // Leaves only the events after "call.ended" in `events_`.
+  void EndPartitionAfterMeeting() {
+    ASSERT_TRUE(world_.RunUntil([&] { return events_.back().at("type") == "call.ended"; }, 40s));
+    world_.RunFor(3s);
+    events_.clear();
+    ASSERT_TRUE(cluster_.SetNodePartition(node_indexes_[3], false, false));
+    world_.RunFor(8s);
+    world_.GetMetadataService().SetAvailable(true);
+    world_.RunFor(5s);
+    ASSERT_EQ(CountJoins("host"), 1);
+  }
+  ptrdiff_t CountJoins(const std::string& identity) const {
+    return std::ranges::count(DescribeEvents(events_), "participant.joined " + identity);
+  }
+
+  const std::vector<int> node_indexes_ = RankNodeIndexes(kNodeCount);
+  ScriptedParticipant alice_{client_host_, cluster_.GetEndpoints(), "call", "alice"};
+};
+
+TEST_F(PartitionedJoinTest, LateLossRepeatsNoStayThatHasLeft) {
+  alice_.SendMessage(R"({"type": "leave"})");
+  Join("alice", node_indexes_[1]).SendMessage(R"({"type": "leave"})");
+  EndPartitionAfterMeeting();
+  EXPECT_EQ(CountJoins("alice"), 0);
+}
+
+TEST_F(PartitionedJoinTest, LateLossRepeatsNoStayThatHasTimedOut) {
+  alice_.CloseConnection();
+  EndPartitionAfterMeeting();
+  EXPECT_EQ(CountJoins("alice"), 0);
+}
+
+TEST_F(PartitionedJoinTest, LateLossRepeatsNoStayThatHasTimedOutBeforeARejoin) {
+  alice_.CloseConnection();
+  world_.RunFor(22s);
+  Join("alice", node_indexes_[1]).SendMessage(R"({"type": "leave"})");
+  EndPartitionAfterMeeting();
+  ExpectKnownIssue("FIX-103", CountJoins("alice") == 0);
+}
+
 // A node without a part in the call has failed, and cannot be revoked.
 class WaitingWebhookTest : public ApiTest {
  protected:

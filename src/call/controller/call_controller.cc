@@ -179,6 +179,10 @@ EdgeReportResponse CallController::ApplyReport(NodeIdentity edge_node, EdgeRepor
     });
     response.rejoins = ListRejoins(report);
     recording_.HandleReport(report, response);
+    // The observer has had these sessions, and would start a second stay after the end of the first.
+    std::erase_if(report.unreported_losses, [this](const Departure& loss) {
+      return ended_sessions_.IsKnownSession(call_id_, loss.participant);
+    });
     if (observer_ != nullptr) observer_->HandleReport(report, settings_);
   }
   if (state_.version != 0 && state_.version != report.state_version && !is_adoption_pending_)

@@ -98,6 +98,12 @@ bool EndedSessions::IsRefused(const CallId& call_id, const Participant& particip
          participant.join_time < latest->second.join_time;
 }
 
+bool EndedSessions::IsKnownSession(const CallId& call_id, const Participant& participant) const {
+  if (HasEnded(participant.id)) return true;
+  const auto latest = latest_joins_.find(ComputeIdentityHash(call_id, participant.identity));
+  return latest != latest_joins_.end() && latest->second.participant_id == participant.id;
+}
+
 bool EndedSessions::HasOtherJoin(const CallId& call_id, const Participant& participant) const {
   const auto latest = latest_joins_.find(ComputePinCallerHash(call_id, participant.identity)
                                              .value_or(ComputeIdentityHash(call_id, participant.identity)));

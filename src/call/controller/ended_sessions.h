@@ -55,6 +55,8 @@ class EndedSessions {
   // Tells only of `AddSession`.
   bool HasEnded(ParticipantId participant_id) const { return participant_ids_.contains(participant_id); }
   bool IsRefused(const CallId& call_id, const Participant& participant) const;
+  // True if a controller has recorded the session's end, or its join as the latest of its identity.
+  bool IsKnownSession(const CallId& call_id, const Participant& participant) const;
   // True if the latest join of the participant's identity, or of a PIN's caller, is that of another session.
   bool HasOtherJoin(const CallId& call_id, const Participant& participant) const;
   // True while this node reads the sessions of its earlier incarnations, unless that is overdue.

@@ -297,7 +297,9 @@ void EventOwner::ProbeNewPeers() {
 void EventOwner::AdvanceBacklog() {
   backlog_->RecordTick();
   const bool is_fetched = log_ || FetchCopies();
-  if (!is_fetched || context_.scheduler.GetNow() < deferral_end_time_) return ReplicateBacklog();
+  // Beside release 0.2.0 the backlog has no copies, so a crash would lose the deferred reports.
+  const bool is_deferred = context_.scheduler.GetNow() < deferral_end_time_ && !HasPreviousReleasePeer();
+  if (!is_fetched || is_deferred) return ReplicateBacklog();
   if (!log_) StartLog();
   if (std::exchange(is_backlog_sent_, false)) log_->AddReplayedBacklog(backlog_->GetRecord().id);
   backlog_->ReplayInputs(*log_);

@@ -231,6 +231,20 @@ TEST_F(WebhookUpgradeTest, RestartedNodeEndsNoStayThatALaterPeerOfThePreviousRel
   ExpectKnownIssue("FIX-45", leave_reasons_.empty());
 }
 
+TEST_F(WebhookUpgradeTest, OverdueJoinIsCopiedWithoutDeferralBesideThePreviousRelease) {
+  // The first report precedes the fetch, which detects the peers' release.
+  for (const uint64_t id : {1, 2}) {
+    Participant participant = CreateParticipant(id);
+    participant.meeting.reset();
+    services_.front().HandleReport({.call_id = "call", .departures = {{participant, DepartureReason::kLeft}}},
+                                   {});
+    world_.RunFor(500ms);
+    // An event is delivered only after both backups have acknowledged it.
+    EXPECT_EQ(leave_reasons_.size(), id);
+    world_.RunFor(3s);
+  }
+}
+
 TEST_F(WebhookUpgradeTest, WaitingStayOutlastsRestartBesideThePreviousRelease) {
   // The last peer answers no request.
   registrations_.resize(registrations_.size() - 2);
