@@ -19,8 +19,8 @@ activity has that duration in a trailer of 12 bytes, which 0.2.0 ignores. The un
 `LostMeetingTest.CrashOfTheWriterDoesNotExtendIt` fails without this. On real nodes, 238 frames of the newcomer were recorded before, and none now.
 
 **If no controller saw the loss.** The successor cannot tell it from a leave, and recorded whoever joined within 10 s. Removing that window was tried first: a publisher that cannot resume, and joins anew
-after one crash, was no longer recorded. The window is now the 6 s in which a join continues the meeting in both cases. A controller that cannot store a leave notes it on other nodes, as it does
+after one crash, was no longer recorded. The window is now the 6 s in which a join continues the meeting in both cases. A controller notes the last leave on other nodes, as it does
 a loss, so its successor still grants 10 s. On real nodes, 229 frames of a newcomer after 8 s were recorded before; now none is, and `health` is `not_saving`.
 
-The cost: if the controller fails within 0.6 s of the last leave and has not stored it, a rejoin after 6 to 10 s is not recorded, which is reported. `LostMeetingTest.NewcomerWithinRejoinTimeoutIsNotRecorded` failed before.
+The cost: if the controller fails [before it has noted the last leave](fix_101_rejoin_after_controller_failure.md), a rejoin after 6 to 10 s is not recorded, which is reported. `LostMeetingTest.NewcomerWithinRejoinTimeoutIsNotRecorded` failed before.
 `JoinWithinGracePeriodContinuesIt` and `RejoinContinuesMeetingIfControllerFailsBeforeItStoresTheLeave` check that a continued meeting stays recorded.

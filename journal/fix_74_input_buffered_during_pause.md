@@ -8,7 +8,7 @@ Found by a model tester. etcd and the controller's node were paused for 30 s. Th
 
 **Rejected.** A wall time in each report would let an edge with a slow clock end a running meeting.
 
-**A leave that reaches the paused node.** A WebSocket `leave` is dated by the kernel's arrival time of the connection's last data, from `TCP_INFO`. A BYE or a DELETE has no such time, and is dated at
+**A leave that reaches the paused node.** A WebSocket `leave` is dated by the kernel's arrival time of the connection's last data, from `TCP_INFO`. A BYE over UDP has [that of its datagram](fix_102_bye_at_end_of_pause.md). Another BYE or a DELETE has no such time, and is dated at
 the pause's start. The edge of a recorded call sends no report in those 250 ms, because it would list participants who have left.
 
 **A clean leave counted as a loss.** If the newcomer's report preceded the departure, the old meeting had ended as `participants_lost`, and was `not_saving` for 125 s. A late leave now corrects
@@ -19,6 +19,6 @@ meeting only within 10 s of its last report.
 
 **Open.** See [the short pause](fix_74_short_pause.md). A loss, BYE or DELETE that takes over 250 ms to read is also dated too late.
 
-**Cost.** Joins wait at least 250 ms longer after such a pause. A room or WHIP sender that leaves and returns late in the pause begins a new meeting. One `getsockopt` per signalling message, which was not measured.
+**Cost.** Joins wait at least 250 ms longer after such a pause. A room on TCP or TLS or a WHIP sender that leaves and returns late in the pause begins a new meeting. One `getsockopt` per signalling message, which was not measured.
 
 **Tests.** `PausedControllerTest` and `PausedEdgeTest`.

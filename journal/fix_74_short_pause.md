@@ -11,8 +11,8 @@ participants until their edge's next report.
 If the participant's own node is paused, its `leave` waits in the TCP socket, and is dated by [its arrival there](fix_74_input_buffered_during_pause.md). On real nodes, 205 frames of the next meeting were
 recorded before, and none now.
 
-**Open.** A room's BYE and a WHIP or WHEP DELETE are dated when they are read, up to 5 s late. The SIP and HTTP transports pass no arrival time, and adding it was not attempted.
+**Open.** A BYE over TCP or TLS and a WHIP or WHEP DELETE are dated when they are read, up to 5 s late. [FIX-102](fix_102_bye_at_end_of_pause.md) says why.
 
 **Cost.** One pass over the call's participants for such a departure, which was not measured. No format changes.
 
-**Tests.** `DelayedReportTest`, `PausedEdgeTest.LeaveDuringShortPauseDoesNotExtendMeeting`, and the expected failure `ByeDuringShortPauseDoesNotExtendMeeting`.
+**Tests.** `DelayedReportTest`, `PausedEdgeTest.LeaveDuringShortPauseDoesNotExtendMeeting`, `ByeDuringShortPauseDoesNotExtendMeeting`, and the expected failure `WhipDeleteDuringShortPauseDoesNotExtendMeeting`.

@@ -510,8 +510,39 @@ class PausedEdgeTest : public RecordedMeetingTest {
     world_.RunFor(3s);
     return IsToldOfRecording(newcomer);
   }
+  bool IsRejoinRecorded() {
+    world_.RunFor(4s);
+    const ScriptedParticipant& rejoined = Join("alice", api_node_index_);
+    ResumeEdge();
+    return IsToldOfRecording(rejoined);
+  }
+  void SendByeDuringPause(TimeDelta send_delay, TimeDelta pause_duration) {
+    ScriptedRoom room(world_, cluster_, std::string(kRoomSdp));
+    ASSERT_EQ(room.Dial(edge_index_, "call").status, 200);
+    StartRecordingAndPause();
+    resume_timer_.StartAfter(pause_duration);
+    world_.RunFor(send_delay);
+    ASSERT_EQ(room.SendRequest(room.CreateRequest("BYE")).status, 200);
+  }
+  void SendWhipDeleteDuringPause(TimeDelta send_delay, TimeDelta pause_duration) {
+    const std::string token = CreateJoinToken(
+        {.call_id = "call", .identity = "alice", .expiry_time = client_host_.GetWallTime() + 1h},
+        cluster_.GetEndpoints().keys.token_key);
+    const int other_index = std::exchange(api_node_index_, edge_index_);
+    const HttpResponse answer = SendRequest(
+        {"POST", "/v1/whip", "Bearer " + token, CreatePublisherSdp(client_host_), "application/sdp"});
+    ASSERT_EQ(answer.status, 201);
+    const auto& [header_name, url] = answer.headers.at(0);
+    ASSERT_EQ(header_name, "Location");
+    StartRecordingAndPause();
+    resume_timer_.StartAfter(pause_duration);
+    world_.RunFor(send_delay);
+    ASSERT_EQ(SendRequest({"DELETE", url.substr(url.find("/v1/whip"))}).status, 200);
+    api_node_index_ = other_index;
+  }
 
   std::string path_;
+  Timer resume_timer_{client_host_, [this] { cluster_.SetNodePaused(edge_index_, false); }};
 };
 
 TEST_F(PausedEdgeTest, LeaveDuringShortPauseDoesNotExtendMeeting) {
@@ -523,13 +554,30 @@ TEST_F(PausedEdgeTest, LeaveDuringShortPauseDoesNotExtendMeeting) {
 }
 
 TEST_F(PausedEdgeTest, ByeDuringShortPauseDoesNotExtendMeeting) {
-  ScriptedRoom room(world_, cluster_, std::string(kRoomSdp));
-  ASSERT_EQ(room.Dial(edge_index_, "call").status, 200);
-  StartRecordingAndPause();
-  Timer resume_timer(client_host_, [this] { cluster_.SetNodePaused(edge_index_, false); });
-  resume_timer.StartAfter(3500ms);
-  ASSERT_EQ(room.SendRequest(room.CreateRequest("BYE")).status, 200);
+  SendByeDuringPause(0s, 3500ms);
+  EXPECT_FALSE(IsNewcomerRecordedAfterPause());
+}
+
+TEST_F(PausedEdgeTest, ByeDuringLongPauseDoesNotExtendMeeting) {
+  // The simulated socket drops a datagram that is unread for 5 s.
+  SendByeDuringPause(3200ms, 8s);
+  world_.RunFor(2s);
+  EXPECT_FALSE(IsRejoinRecorded());
+}
+
+TEST_F(PausedEdgeTest, RejoinAfterByeAtEndOfPauseContinuesMeeting) {
+  SendByeDuringPause(7700ms, 8s);
+  EXPECT_TRUE(IsRejoinRecorded());
+}
+
+TEST_F(PausedEdgeTest, WhipDeleteDuringShortPauseDoesNotExtendMeeting) {
+  SendWhipDeleteDuringPause(0s, 3500ms);
   ExpectKnownIssue("FIX-74", !IsNewcomerRecordedAfterPause());
+}
+
+TEST_F(PausedEdgeTest, RejoinAfterWhipDeleteAtEndOfPauseContinuesMeeting) {
+  SendWhipDeleteDuringPause(7700ms, 8s);
+  ExpectKnownIssue("FIX-102", IsRejoinRecorded());
 }
 
 TEST_F(PausedEdgeTest, ReloadAtEndOfPauseContinuesMeeting) {
@@ -715,6 +763,36 @@ TEST_F(RecordedMeetingTest, RejoinContinuesMeetingIfControllerFailsBeforeItStore
   const ScriptedParticipant& rejoined = Join("alice", edge_index_);
   world_.RunFor(3s);
   EXPECT_TRUE(IsToldOfRecording(rejoined));
+}
+
+// The recorded meeting's only participant is on the controller's node.
+class LastLeaveTest : public RecordedMeetingTest {
+ protected:
+  ScriptedParticipant& JoinAndRecord() {
+    ScriptedParticipant& alice = Join("alice", controller_index_);
+    StartRecording();
+    world_.RunFor(5s);
+    return alice;
+  }
+  bool IsRejoinRecordedAfterCrash() {
+    cluster_.KillNode(controller_index_);
+    world_.RunFor(8s);
+    const ScriptedParticipant& rejoined = Join("alice", edge_index_);
+    world_.RunFor(3s);
+    return IsToldOfRecording(rejoined);
+  }
+};
+
+TEST_F(LastLeaveTest, RejoinContinuesMeetingIfControllerFailsJustAfterTheLeave) {
+  Leave(JoinAndRecord(), 100ms);
+  EXPECT_TRUE(IsRejoinRecordedAfterCrash());
+}
+
+TEST_F(LastLeaveTest, RejoinContinuesMeetingIfControllerFailsBeforeItReadsTheLeave) {
+  ScriptedParticipant& alice = JoinAndRecord();
+  cluster_.SetNodePaused(controller_index_, true);
+  Leave(alice, 100ms);
+  ExpectKnownIssue("FIX-101", IsRejoinRecordedAfterCrash());
 }
 
 TEST_F(LostMeetingTest, SecondTakeoverDoesNotExtendIt) {

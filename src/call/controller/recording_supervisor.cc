@@ -352,12 +352,14 @@ void RecordingSupervisor::UpdateLossNote() {
   const bool is_leave = stop && stop->reason != StopReason::kParticipantsLost;
   if (!max_join_time || !record_ || FindArmedTime(*record_) ||
       (record_->pending_stop && *max_join_time <= record_->pending_stop->empty_time) ||
-      (is_leave && (record_->pending_stop || context_.scheduler.GetNow() < next_pending_stop_time_)))
+      (is_leave && record_->pending_stop))
     return loss_note_.WithdrawNote();
   // With these times, a holder of release 0.2.0 changes no record.
   loss_note_.UpdateNote(record_->start_time, record_->start_time, /*video_start_time=*/{},
                         /*unadmitted_identities=*/{}, /*unsaved_meeting=*/{},
                         MeetingLoss{*recording_id_, *max_join_time});
+  // Without the note, a successor takes the leave for a loss.
+  if (is_leave) loss_note_.FlushNote();
 }
 
 std::optional<WallTime> RecordingSupervisor::FindNotedMaxJoinTime(WallTime activity_time) const {

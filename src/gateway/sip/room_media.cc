@@ -289,8 +289,8 @@ void RoomMedia::UpdateRecord() {
   record_.SkipSentStreamsAhead(std::max(context_.scheduler.GetNow() - progress.poll_time, 0us));
 }
 
-void RoomMedia::MarkAsLeft() {
-  if (participant_) participant_->MarkAsLeft();
+void RoomMedia::MarkAsLeft(std::optional<TimeDelta> leave_age) {
+  if (participant_) participant_->MarkAsLeft(leave_age);
 }
 
 }  // namespace ronde

@@ -45,7 +45,7 @@ class RoomMedia {
   RoomConnection& GetConnection() { return connection_; }
   // Copies what changes with each packet into the record.
   void UpdateRecord();
-  void MarkAsLeft();
+  void MarkAsLeft(std::optional<TimeDelta> leave_age);
 
  private:
   Status Negotiate(SipDescription remote, SdpRole role);

@@ -256,7 +256,9 @@ void RoomSession::HandleRequest(const SipMessage& request, const SipPeer& peer) 
   SipMessage response = CreateSipResponse(request, 200);
   if (request.method == "BYE") {
     ReleasePorts();
-    EndSession("the room hung up");
+    std::optional<TimeDelta> leave_age;
+    if (request.arrival_time) leave_age = context_.scheduler.GetNow() - *request.arrival_time;
+    EndSession("the room hung up", Departure::kLeft, leave_age);
   } else if (state_ == State::kHandingOver || port_reservation_) {
     response = CreateRefusal(request, 500, "the call is moving to another node");
   } else if (!context_.membership.HasLease()) {
@@ -605,10 +607,11 @@ void RoomSession::SendBye(std::string_view cause) {
   SendRequest(std::move(bye), [](const SipMessage&) {});
 }
 
-void RoomSession::EndSession(std::string_view cause, Departure departure) {
+void RoomSession::EndSession(std::string_view cause, Departure departure,
+                             std::optional<TimeDelta> leave_age) {
   spdlog::info("room ended call_id={} participant_id={} cause={:?}", record_.admission.call_id,
                ToInteger(record_.GetId()), cause);
-  if (departure == Departure::kLeft) media_.MarkAsLeft();
+  if (departure == Departure::kLeft) media_.MarkAsLeft(leave_age);
   state_ = State::kEnded;
   replicator_.DeleteRecord();
   reinvite_guard_.CancelCallbacks();

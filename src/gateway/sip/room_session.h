@@ -92,7 +92,9 @@ class RoomSession {
   void FinishHandover(bool is_successful);
   void HangUp(std::string_view cause, Departure departure);
   void SendBye(std::string_view cause);
-  void EndSession(std::string_view cause, Departure departure = Departure::kLeft);
+  // See `EdgeCall::RemoveMember` for `leave_age`.
+  void EndSession(std::string_view cause, Departure departure = Departure::kLeft,
+                  std::optional<TimeDelta> leave_age = {});
   // The node is the room's only owner, and may send it requests.
   bool IsOwner() const { return state_ != State::kHandingOver && state_ != State::kEnded; }
 

@@ -9,6 +9,7 @@
 #include "base/io/socket_address.h"
 #include "base/result.h"
 #include "base/serializable.h"
+#include "base/units.h"
 
 namespace ronde {
 
@@ -83,6 +84,9 @@ struct SipMessage {
   std::string content_type;  // In lower case, without parameters.
   std::string body;
   bool is_strictly_routed = false;  // Set by `SipDialog::CreateRequest`.
+  // When it reached this host over UDP. On a connection, the kernel dates only the latest data, which can
+  // belong to another dialog.
+  std::optional<Timestamp> arrival_time;
 
   // Read by `Parse`, and not written by `ToString`.
   std::string branch;

@@ -16,8 +16,8 @@ SipTransport::SipTransport(const Listeners& listeners, Counters& counters, Recei
                            const std::function<void(const SipPeer&)>& on_closed)
     : listeners_(listeners), counters_(counters), receiver_(std::move(receiver)) {
   if (listeners.udp != nullptr) {
-    listeners.udp->SetReceiver([this](const SocketAddress& source, MutableByteView datagram, Timestamp) {
-      ReceiveText(AsText(datagram), {SipProtocol::kUdp, source});
+    listeners.udp->SetReceiver([this](const SocketAddress& source, MutableByteView datagram, Timestamp time) {
+      ReceiveText(AsText(datagram), {SipProtocol::kUdp, source}, time);
     });
   }
   for (const SipProtocol protocol : {SipProtocol::kTcp, SipProtocol::kTls}) {
@@ -83,11 +83,13 @@ MessageStreams* SipTransport::GetStreams(SipProtocol protocol) const {
   return protocol == SipProtocol::kTcp ? listeners_.tcp : listeners_.tls;
 }
 
-void SipTransport::ReceiveText(std::string_view text, const SipPeer& peer) {
+void SipTransport::ReceiveText(std::string_view text, const SipPeer& peer,
+                               std::optional<Timestamp> arrival_time) {
   // Blank lines are keep-alives, and may precede a message (RFC 3261, section 7.5).
   const size_t start = text.find_first_not_of("\r\n");
   if (start == std::string_view::npos) return AnswerKeepAlive(text, peer);
-  const Result<SipMessage> message = SipMessage::Parse(text.substr(start), peer.address);
+  Result<SipMessage> message = SipMessage::Parse(text.substr(start), peer.address);
+  if (message) message->arrival_time = arrival_time;
   if (message && !message->defect) return receiver_(*message, peer);
   counters_.Increment("sip_malformed_messages");
   if (!message)

@@ -58,7 +58,7 @@ class SipTransport {
   const SocketAddress& GetLocalAddress(SipProtocol protocol) const;
   MessageStreams* GetStreams(SipProtocol protocol) const;
   void AnswerKeepAlive(std::string_view text, const SipPeer& peer) const;
-  void ReceiveText(std::string_view text, const SipPeer& peer);
+  void ReceiveText(std::string_view text, const SipPeer& peer, std::optional<Timestamp> arrival_time = {});
 
   const Listeners listeners_;
   Counters& counters_;
