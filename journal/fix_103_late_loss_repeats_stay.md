@@ -10,4 +10,4 @@ Found by a model tester. While etcd was paused, a participant joined on a partit
 
 **Open.** If the stay ended by timeout, and its identity joined again before the partition ended, neither record matches. `PartitionedJoinTest.LateLossRepeatsNoStayThatHasTimedOutBeforeARejoin` is expected to fail. No fix was tried. The records also expire, 10 minutes after the resume tokens.
 
-**Test.** `PartitionedJoinTest.LateLossRepeatsNoStayThatHasLeft` and `LateLossRepeatsNoStayThatHasTimedOut`. The tester's case holds.
+**Test.** `PartitionedJoinTest.LateLossRepeatsNoStayThatHasLeft` and `LateLossRepeatsNoStayThatHasTimedOut`. On real processes, the tester's case with paused monitors fails without the fix and holds with it, as does an etcd pause with a longer partition (one run each). The tester's own etcd case held without the fix too, in 3 of 3 runs.
