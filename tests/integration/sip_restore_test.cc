@@ -1,5 +1,7 @@
 // Rooms and short PINs after a restore of the metadata store.
 
+#include <boost/json/serialize.hpp>
+
 #include "cluster/membership/membership_keys.h"
 #include "testing/known_issue.h"
 #include "tests/integration/api_test_support.h"
@@ -73,6 +75,15 @@ class SipRestoreTest : public ApiTest {
     EXPECT_TRUE(metadata.ApplyTransaction({.writes = {{pin_key}}}));
     return pin_key;
   }
+  // Returns true if the call has produced an event.
+  bool TryStartCallWithPin(int node_index, const std::string& pin) {
+    events_.clear();
+    rooms_.emplace_back(world_, cluster_, CreateSdp()).Dial(node_index, "call", [&](SipMessage& invite) {
+      invite.request_uri.text = fmt::format("sip:*{}@node", pin);
+    });
+    world_.RunFor(10s);
+    return !events_.empty();
+  }
   void ExpectAdmission(const std::string& pin, const CallId& call_id, bool is_admitted) {
     rooms_.emplace_back(world_, cluster_, CreateSdp()).Dial(1, call_id, [&](SipMessage& invite) {
       invite.request_uri.text = fmt::format("sip:*{}@node", pin);
@@ -145,6 +156,39 @@ TEST_F(SipRestoreTest, AppliesChangesOfPinsDuringLongWriteBack) {
   ExpectAdmission(issued_pin, "issued", true);
   ASSERT_FALSE(world_.GetMetadataService().ReadRange({pin_key}).empty());
   ExpectAdmission(revoked_pin, "revoked", false);
+}
+
+TEST_F(SipRestoreTest, AdmitsRoomWithPinWhileOneDiskIsStalled) {
+  const std::string pin = IssuePin("call");
+  SaveBackup();
+  cluster_.GetNodeHost(4).GetDisk().SetLatency(10min);
+  RestoreBackup();
+  world_.RunFor(30s);
+  ExpectKnownIssue("FIX-124", TryStartCallWithPin(0, pin));
+  EXPECT_THAT(boost::json::serialize(RequestJson("POST", "/v1/sip/pins", R"({"call_id": "call"})", 503)),
+              testing::HasSubstr("node_ids=[4]"));
+  cluster_.KillNode(4);
+  world_.RunFor(4s);
+  EXPECT_TRUE(TryStartCallWithPin(0, pin));
+}
+
+TEST_F(SipRestoreTest, KeepsRevocationWhoseLastCopyIsOnAStalledDisk) {
+  const std::string pin = IssuePin("call");
+  SaveBackup();
+  RequestJson("DELETE", "/v1/sip/pins/" + pin);
+  std::vector<int> holder_indexes;
+  for (int index = 0; index < kNodeCount; ++index) {
+    if (std::ranges::any_of(cluster_.GetNodeHost(index).GetDisk().TakeSnapshot(),
+                            [](const auto& file) { return file.first.ends_with(".pins"); }))
+      holder_indexes.push_back(index);
+  }
+  ASSERT_EQ(holder_indexes.size(), 3);
+  ReplaceDisk(holder_indexes[0]);
+  ReplaceDisk(holder_indexes[1]);
+  cluster_.GetNodeHost(holder_indexes[2]).GetDisk().SetLatency(10min);
+  RestoreBackup();
+  world_.RunFor(10s);
+  EXPECT_FALSE(TryStartCallWithPin(holder_indexes[0], pin));
 }
 
 TEST_F(SipRestoreTest, KeepsChangesOfPinsIfAllNodesCrashRightAfterTheResponse) {

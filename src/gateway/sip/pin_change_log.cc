@@ -1,6 +1,6 @@
 #include "gateway/sip/pin_change_log.h"
 
-#include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <deque>
 #include <ranges>
@@ -200,24 +200,25 @@ Task<Status> PinChangeLog::RepeatChangesOfKeys(std::vector<std::string> keys) {
   std::map<Bytes, MetadataTransaction> transactions_by_encoding;
   while (true) {
     const std::vector<NodeId> node_ids = write_back_progress_.ListPendingNodes();
-    Channel<Result<PendingChangesRequest::Response>> responses;
+    std::map<NodeId, Channel<Result<PendingChangesRequest::Response>>> responses;
     for (const NodeId node_id : node_ids)
-      messenger_.Call(node_id, PendingChangesRequest{keys}, kCollectionTimeout, responses.CreateCallback());
-    size_t failure_count = 0;
-    for (size_t index = 0; index < node_ids.size(); ++index) {
-      const Result<PendingChangesRequest::Response> response = co_await responses.Receive();
+      messenger_.Call(node_id, PendingChangesRequest{keys}, kCollectionTimeout,
+                      responses[node_id].CreateCallback());
+    std::vector<uint32_t> unavailable_ids;
+    for (const NodeId node_id : node_ids) {
+      const Result<PendingChangesRequest::Response> response = co_await responses.at(node_id).Receive();
       if (!response) {
-        ++failure_count;
+        unavailable_ids.push_back(ToInteger(node_id));
         continue;
       }
       for (const MetadataTransaction& transaction : *response)
         transactions_by_encoding.emplace(Serialize(transaction), transaction);
     }
-    if (failure_count == 0) break;
+    if (unavailable_ids.empty()) break;
     if (scheduler_.GetNow() >= deadline) {
       co_return Error{
           ErrorCode::kUnavailable,
-          fmt::format("the short PINs are being restored; unavailable_node_count={}", failure_count)};
+          fmt::format("the short PINs are being restored; unavailable node_ids={}", unavailable_ids)};
     }
     co_await SleepFor(scheduler_, kCollectionRetryDelay);
   }

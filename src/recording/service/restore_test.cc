@@ -155,6 +155,16 @@ TEST_F(RestoredListingTest, IsCompleteOnNodeThatRestartsLongAfterTheRestore) {
   EXPECT_TRUE(ListRecordings().is_complete);
 }
 
+// Release 0.2.0 stores no restore time.
+TEST_F(RestoredListingTest, IsCompleteOnNodeThatIsUpgradedLongAfterTheRestore) {
+  CreateStoppedRecording();
+  cluster.RestoreBackup(backup);
+  world.RunFor(10min);
+  ASSERT_THAT(world.GetMetadataService().ReadRange({GetRestoreTimeKey(1)}), IsEmpty());
+  cluster.RestartNode(0);
+  ExpectKnownIssue("FIX-121", ListRecordings().is_complete);
+}
+
 TEST_F(RestoreTest, ContinuesRecordingThatWaitedAtTheBackupInNewLedger) {
   const RecordingId id = cluster.StartRecording(0);
   backup = cluster.SaveBackup();
