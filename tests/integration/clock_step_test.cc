@@ -41,6 +41,26 @@ class ClockStepTest : public ApiTest {
     world_.RunFor(3s);
     return stranger.FindLastMessage("call").at("recording").as_bool();
   }
+  // Records a call for `duration`, kills the writer, and returns the length of the resulting gap.
+  TimeDelta MeasureFailoverGap(TimeDelta duration) {
+    constexpr int kWriterIndex = 2;
+    ScriptedParticipant& alice =
+        participants_.emplace_back(client_host_, cluster_.GetEndpoints(), "call", "alice");
+    alice.join_token = CreateJoinToken({.call_id = "call",
+                                        .identity = "alice",
+                                        .encoder_node = NodeId(kWriterIndex),
+                                        .expiry_time = client_host_.GetWallTime() + 1h},
+                                       cluster_.GetEndpoints().keys.token_key);
+    alice.Connect(0);
+    const boost::json::value summary = RequestJson("POST", "/v1/recordings", R"({"call_id": "call"})");
+    const std::string path = "/v1/recordings/" + std::string(summary.at("recording_id").as_string());
+    world_.RunFor(duration);
+    cluster_.KillNode(kWriterIndex);
+    world_.RunFor(8s);
+    const boost::json::value gap = RequestJson("GET", path).at("gaps").at(0);
+    EXPECT_EQ(gap.at("reason"), "writer_failed");
+    return TimeDelta(gap.at("end_us").as_int64() - gap.at("start_us").as_int64());
+  }
 };
 
 TEST_F(ClockStepTest, DoesNotRecordTheNextMeeting) { EXPECT_FALSE(IsNextMeetingRecorded(-60s)); }
@@ -83,6 +103,13 @@ TEST_F(ClockStepTest, TokensExpireByTheCorrectedClocks) {
   StepControlHostClocks(-60s);
   EXPECT_TRUE(JoinWithLifetime(-55s).IsInCall());
   EXPECT_FALSE(JoinWithLifetime(-62s).IsInCall());
+}
+
+TEST_F(ClockStepTest, FailoverGapHasItsLength) { EXPECT_GT(MeasureFailoverGap(5s), 400ms); }
+
+TEST_F(ClockStepTest, KnownIssueFailoverGapHasItsLengthDuringASlew) {
+  StepControlHostClocks(-60s);
+  ExpectKnownIssue("FIX-123", MeasureFailoverGap(270s) > 400ms);
 }
 
 }  // namespace

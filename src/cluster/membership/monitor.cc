@@ -77,6 +77,10 @@ Monitor::Monitor(Config config, Scheduler& scheduler, Messenger& messenger, Meta
           [this](const MessageSender&, const RestoreClockMessage& message) {
             wall_clock_.RestoreTime(message.monitor_time, message.min_wall_time);
           })),
+      limit_clock_handler_(messenger.RegisterHandler<LimitClockMessage>(
+          [this](const MessageSender&, const LimitClockMessage& message) {
+            wall_clock_.LimitTime(message.monitor_time, message.max_wall_time);
+          })),
       detector_timer_(scheduler, [this] { RunDetector(); }) {
   RONDE_CHECK(std::ranges::count(config_.monitor_addresses, config_.address) == 1);
   messenger.LimitForwarding(kMaxForwardedBytesPerSecond);

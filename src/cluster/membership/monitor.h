@@ -90,6 +90,7 @@ class Monitor {
   Registration forwarded_reply_handler_;
   Registration votes_handler_;
   Registration restore_clock_handler_;
+  Registration limit_clock_handler_;
   Timer detector_timer_;
   CallbackGuard guard_;
 };

@@ -1,5 +1,7 @@
 #include "cluster/membership/monitor_client.h"
 
+#include "cluster/membership/slewing_clock.h"
+
 namespace ronde {
 namespace {
 
@@ -10,6 +12,8 @@ constexpr TimeDelta kDirectReplyTimeout = kHeartbeatInterval * 3 / 2;
 // A monitor that has replied on no path for kSilenceTimeout is probably down, so only one heartbeat in this
 // many is forwarded to it.
 constexpr uint32_t kRoundsPerForwardedProbe = 10;
+// A smaller lead of a monitor over the cluster clock can be an error of the samples.
+constexpr TimeDelta kMinLimitedClockLead = 50ms;
 
 }  // namespace
 
@@ -135,6 +139,13 @@ void MonitorClient::HandleReply(const SocketAddress& monitor_address, const Hear
     messenger_.Send(monitor_address, *message);
   const bool was_replying = IsReplying(*monitor);
   monitor->reply_time = scheduler_.GetNow();
+  if (reply.clock_lead_ms > 0 && reply.monitor_wall_time >= scheduler_.GetWallTime() + kMinLimitedClockLead) {
+    const size_t replying_count =
+        std::ranges::count_if(monitors_, std::bind_front(&MonitorClient::IsReplying, this));
+    // The median of the first few replies, or of outdated ones, need not be the cluster's.
+    if (round_count_ * kHeartbeatInterval >= kReplyTimeout && 2 * replying_count > monitors_.size())
+      messenger_.Send(monitor_address, LimitClockMessage{reply.monitor_time, scheduler_.GetWallTime()});
+  }
   if (is_direct) monitor->direct_reply_time = monitor->reply_time;
   monitor->min_clock_offset = reply.monitor_time - monitor->reply_time;
   monitor->has_view = reply.view_version != ViewVersion{};

@@ -8,6 +8,8 @@ namespace {
 
 // Afterwards, a node that reports a later time has missed a part of the slew.
 constexpr TimeDelta kRestorePeriod = 10s;
+// The cluster clock may have stepped forward since an older limit.
+constexpr TimeDelta kMaxLimitAge = 1s;
 // 0.5%: less than one frame between two renewals of a resume token's composite time, and 200 s for each
 // second of a step.
 constexpr int kSlewDivisor = 200;
@@ -28,6 +30,12 @@ void SlewingClock::RestoreTime(Timestamp time, WallTime wall_time) {
   if (time < start_time_ || time > std::min(scheduler_.GetNow(), start_time_ + kRestorePeriod)) return;
   SampleHostClock();
   offset_ = std::max(offset_, wall_time.time_since_epoch() - time.time_since_epoch());
+}
+
+void SlewingClock::LimitTime(Timestamp time, WallTime wall_time) {
+  const Timestamp now = scheduler_.GetNow();
+  if (time < std::max(start_time_, now - kMaxLimitAge) || time > now) return;
+  offset_ = std::min(offset_, wall_time.time_since_epoch() - time.time_since_epoch());
 }
 
 WallTime SlewingClock::GetWallTime() const {

@@ -1,11 +1,21 @@
 #pragma once
 
 #include "base/io/scheduler.h"
+#include "cluster/membership/membership_protocol.h"
 
 namespace ronde {
 
 // Bounds the error of the cluster's timestamps after a clock that was ahead has been corrected.
 inline constexpr TimeDelta kMaxSlewedStep = 10min;
+
+// From a node to a monitor that slews a correction of an error which the cluster clock has not followed.
+struct LimitClockMessage {
+  static constexpr MessageType kType{"membership.limit_clock", Lane::kUnreliable};
+
+  Timestamp monitor_time;
+  WallTime max_wall_time;  // At `monitor_time`.
+  RONDE_SERIALIZE(monitor_time, max_wall_time)
+};
 
 // The wall time that a monitor reports. After a small backward step of the host's clock it runs slow until
 // they agree, because the nodes cannot tell such a step from the age of a frame or a resume token. It follows
@@ -20,6 +30,8 @@ class SlewingClock {
   void SampleHostClock();
   // Continues the clock of an earlier process, which would have shown `wall_time` at `time`.
   void RestoreTime(Timestamp time, WallTime wall_time);
+  // Skips the part of a slew that is ahead of `wall_time` at `time`. The host's clock remains the minimum.
+  void LimitTime(Timestamp time, WallTime wall_time);
   WallTime GetWallTime() const;
 
  private:

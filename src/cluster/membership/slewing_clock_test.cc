@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "cluster/membership/membership_test_support.h"
+#include "testing/known_issue.h"
 
 namespace ronde {
 namespace {
@@ -26,6 +27,53 @@ TEST(SlewingClockTest, ContinuesAcrossARestartOfAllMonitors) {
   EXPECT_LT(std::chrono::abs(get_clock(1).GetHostTime() - host.GetWallTime()), 5ms);
   cluster.RunFor(60s);
   EXPECT_LT(std::chrono::abs(get_clock(0).GetWallTime() - host.GetWallTime()), 5ms);
+}
+
+TEST(SlewingClockTest, DoesNotAccumulateErrorsOfSingleHosts) {
+  for (const bool should_restart : {false, true}) {
+    MembershipTestCluster cluster(3);
+    cluster.RunFor(1s);
+    for (size_t index = 0; index < 3; ++index) {
+      if (should_restart) cluster.CrashProcess(cluster.monitors[index]);
+      cluster.monitors[index].host.StepWallClock(300s);
+      if (should_restart) cluster.StartMonitor(index);
+      cluster.RunFor(1s);
+      cluster.monitors[index].host.StepWallClock(-300s);
+      cluster.RunFor(3s);
+    }
+    const WallTime cluster_time = cluster.nodes[0].agent->GetClusterClock().GetWallTime();
+    EXPECT_LT(std::chrono::abs(cluster_time - cluster.monitors[4].host.GetWallTime()), 5ms)
+        << "should_restart=" << should_restart;
+  }
+}
+
+TEST(SlewingClockTest, KnownIssueDoesNotAccumulateErrorsWithoutNodes) {
+  MembershipTestCluster cluster(1);
+  cluster.CrashProcess(cluster.nodes[0]);
+  for (size_t index = 0; index < 3; ++index) {
+    for (const TimeDelta step : {300s, -300s}) {
+      cluster.monitors[index].host.StepWallClock(step);
+      cluster.RunFor(1s);
+    }
+  }
+  cluster.StartNode(0);
+  cluster.RunFor(3s);
+  const WallTime cluster_time = cluster.nodes[0].agent->GetClusterClock().GetWallTime();
+  ExpectKnownIssue("FIX-122", cluster_time < cluster.monitors[4].host.GetWallTime() + 1s);
+}
+
+TEST(SlewingClockTest, NewNodeDoesNotEndASlewWhileTwoMonitorsAreBehind) {
+  MembershipTestCluster cluster(3);
+  cluster.RunFor(1s);
+  for (size_t index = 0; index < 5; ++index)
+    cluster.monitors[index].host.StepWallClock(index < 2 ? -1h : -60s);
+  for (int count = 0; count < 5; ++count) {
+    cluster.CrashProcess(cluster.nodes[1]);
+    cluster.StartNode(1);
+    cluster.RunFor(2s);
+  }
+  EXPECT_GT(cluster.nodes[0].agent->GetClusterClock().GetWallTime(),
+            cluster.monitors[4].host.GetWallTime() + 59s);
 }
 
 }  // namespace
