@@ -12,8 +12,8 @@ At first the draining owner then ended the moved call with its BYE after 14 s. I
 `SipDevicesTest.FirewalledRoomResumesIfItsFirstNodeReturnsAfterASecondDrain` failed without either change. On real processes, the call continued when the node returned after 8 and after 20 s.
 
 **A room that contacts its new owner.** Only an INVITE or UPDATE moved the dialog to the connection or NAT mapping that it came on. After an INFO or OPTIONS request, the owner kept the dead one, and even gave up the relay.
-Every request from the same IP address and protocol now moves it. On real processes, a TCP room without a listening port that sent one INFO between two drains moved in 0.13 s, and before the change not in 16 s.
-`SipDevicesTest.SecondDrainUsesTheFlowOfTheRoomsLastRequest` has the case with UDP. TLS was not run.
+After a takeover, the first request from the same IP address and protocol now moves it ([not every one](fix_143_second_connection.md)). On real processes, a TCP room without a listening port that sent one INFO between two drains moved in 0.13 s, and before the change not in 16 s.
+`SipDevicesTest.SecondDrainUsesTheFlowOfTheRoomsFirstRequest` has the case with UDP. TLS was not run.
 
 **What remains.** A room that sends no request between the drains. If the first node stays down for the re-INVITE's 32 s, no address that the firewall admits exists. A TCP or TLS connection ends with its process, and only the room can open another.
 The standard way to make it do so is a session timer that the room refreshes. That was not built: the first refresh comes after 45 s at the earliest, rooms without RFC 4028 ignore it, and a room ends its call if a refresh times out at a crashed node.

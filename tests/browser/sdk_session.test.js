@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 
 import { Cluster } from "./cluster.js";
+import { expectKnownIssue } from "./known_issue.js";
 import { SdkClient } from "./sdk_client.js";
 import { waitUntilPasses } from "./wait.js";
 
@@ -197,9 +198,34 @@ test("the SDK's session", async (context) => {
       window.setInterval = () => {};
       await node.join();
       // This also stops the mock node's pongs.
-      window.setTimeout = () => {};
+      node.pollCount = 0;
+      window.setTimeout = (callback, delayMs) => {
+        if (delayMs === 50 && app.room.state === "connected") ++node.pollCount;
+      };
     });
     await client.waitForEvent("reconnecting").finally(() => client.evaluate(() => node.restoreTimers()));
+    const pollCount = await client.evaluate(() => node.pollCount);
+    assert.ok(pollCount > 0 && pollCount <= 40, `pollCount=${pollCount}`);
+  });
+
+  await runCase("detects a silent node in a hidden tab without Atomics.waitAsync", async () => {
+    const isDetected = await client.evaluate(async () => {
+      await node.join();
+      const { setTimeout } = window;
+      const { waitAsync } = Atomics;
+      Object.defineProperty(document, "hidden", { value: true, configurable: true });
+      Atomics.waitAsync = undefined;
+      window.setTimeout = (callback, delayMs, ...rest) =>
+        setTimeout(callback, Math.max(delayMs, 1000), ...rest);
+      node.onPing = () => {};
+      await node.sleep(2500);
+      Atomics.waitAsync = waitAsync;
+      window.setTimeout = setTimeout;
+      delete document.hidden;
+      return app.room.state === "reconnecting" || node.joins.length > 1;
+    });
+    expectKnownIssue("FIX-141", isDetected);
+    await client.waitForEvent("reconnecting");
   });
 
   await runCase("stays connected and starts a handover with a round trip of 700 ms", async () => {

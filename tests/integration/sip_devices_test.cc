@@ -346,7 +346,7 @@ TEST_F(SipDevicesTest, FirewalledRoomResumesIfItsFirstNodeReturnsAfterASecondDra
   EXPECT_EQ(room.CountRequests("BYE"), 0);
 }
 
-TEST_F(SipDevicesTest, SecondDrainUsesTheFlowOfTheRoomsLastRequest) {
+TEST_F(SipDevicesTest, SecondDrainUsesTheFlowOfTheRoomsFirstRequest) {
   ScriptedRoom& room = DialRoom();
   room.admitted_node = room.dialog.next_hop.address;
   cluster_.DrainNode(0);

@@ -265,5 +265,42 @@ TEST_F(SipIsolationTest, RepeatsARecordingFaultUntilThePhoneAcceptsIt) {
   EXPECT_EQ(report_count, 3);
 }
 
+TEST_F(SipIsolationTest, FirewalledPhoneMovesAfterItMissedAStatusWhileItsFirstNodeWasDown) {
+  ScriptedRoom& phone = AddPhone(kPhoneSdp);
+  ASSERT_EQ(phone.Dial(0, "call").status, 200);
+  phone.StartMicrophone();
+  phone.admitted_node = phone.dialog.next_hop.address;
+  RequestJson("POST", "/v1/recordings", R"({"call_id": "call"})");
+  world_.RunFor(3s);
+  cluster_.DrainNode(0);
+  world_.RunFor(8s);
+  // The INFO with the recording fault times out, and a re-INVITE follows it.
+  for (int index = 1; index < kNodeCount; ++index) cluster_.GetNodeHost(index).GetDisk().SetFull(true);
+  world_.RunFor(40s);
+  ASSERT_TRUE(cluster_.RestartNode(0, EventDisk::kKept));
+  ASSERT_TRUE(world_.RunUntil([&] { return phone.CountRequests("INVITE") == 2; }, 3s));
+  world_.RunFor(1s);
+  const std::vector<SocketAddress>& addresses = cluster_.GetEndpoints().sip_addresses;
+  const auto owner = std::ranges::find(addresses, phone.dialog.remote_target.host, &SocketAddress::FormatIp);
+  ASSERT_NE(owner, addresses.end());
+  cluster_.DrainNode(static_cast<int>(owner - addresses.begin()));
+  world_.RunFor(25s);
+  EXPECT_EQ(phone.CountRequests("INVITE"), 3);
+  EXPECT_EQ(phone.CountRequests("BYE"), 0);
+}
+
+TEST_F(SipIsolationTest, InfoOnASecondFlowDoesNotReplaceTheFirst) {
+  ScriptedRoom& phone = AddPhone(kPhoneSdp);
+  ASSERT_EQ(phone.Dial(0, "call").status, 200);
+  world_.RunFor(1s);
+  SipMessage request = phone.CreateRequest("INFO");
+  request.vias = {phone.endpoint.GetTransport().FormatVia(SipProtocol::kUdp, "z9hG4bK1")};
+  const std::unique_ptr<DatagramSocket> socket = phone.host.BindDatagramSocket();
+  socket->SendDatagram(phone.dialog.next_hop.address, AsBytes(request.ToString()));
+  world_.RunFor(1s);
+  RequestJson("POST", "/v1/calls/call/end", "{}");
+  EXPECT_TRUE(world_.RunUntil([&] { return phone.CountRequests("BYE") == 1; }, 3s));
+}
+
 }  // namespace
 }  // namespace ronde::tools

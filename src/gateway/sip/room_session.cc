@@ -248,11 +248,7 @@ void RoomSession::HandleRequest(const SipMessage& request, const SipPeer& peer) 
   if (request.sequence_number < record_.dialog.remote_sequence_number)
     return context_.endpoint.SendResponse(CreateRefusal(request, 500, "CSeq is out of order"), peer);
   record_.dialog.remote_sequence_number = request.sequence_number;
-  // After a takeover, this request's flow or connection may be the only one that a NAT admits from this node.
-  if (const SipPeer& next_hop = record_.dialog.next_hop; state_ == State::kEstablished &&
-                                                         peer.protocol == next_hop.protocol &&
-                                                         peer.address.ip == next_hop.address.ip)
-    record_.dialog.SetNextHop(peer);
+  AdoptFirstFlow(peer);
   SipMessage response = CreateSipResponse(request, 200);
   if (request.method == "BYE") {
     ReleasePorts();
@@ -411,9 +407,24 @@ void RoomSession::SendReinvite() {
               reinvite_guard_.Bind(std::bind_front(&RoomSession::HandleReinviteResponse, this)));
 }
 
-void RoomSession::RelayPendingReinvite() {
-  if (state_ != State::kTakingOver || !is_reinvite_pending_ || is_reinvite_relayed_ || !SelectRelayNode())
+// After a takeover, the flow or connection of the room's first request may be the only one that a NAT admits
+// from this node. A later request may come on a second connection that closes at once.
+void RoomSession::AdoptFirstFlow(const SipPeer& peer) {
+  const SipPeer& next_hop = record_.dialog.next_hop;
+  if (record_.term == 0 || state_ != State::kEstablished || peer.protocol != next_hop.protocol ||
+      peer.address.ip != next_hop.address.ip || std::exchange(has_adopted_flow_, true) ||
+      peer.address == next_hop.address)
     return;
+  record_.dialog.SetNextHop(peer);
+  RestartPendingReinvite();
+}
+
+void RoomSession::RelayPendingReinvite() {
+  if (!is_reinvite_relayed_ && SelectRelayNode()) RestartPendingReinvite();
+}
+
+void RoomSession::RestartPendingReinvite() {
+  if (!is_reinvite_pending_ || (state_ != State::kTakingOver && state_ != State::kEstablished)) return;
   reinvite_guard_.CancelCallbacks();
   is_reinvite_pending_ = false;
   SendReinvite();
@@ -469,10 +480,11 @@ void RoomSession::HandleReinviteFailure(int status) {
 void RoomSession::SendInfo(SipMessage request) {
   const bool is_status = request.body.empty();
   SendRequest(std::move(request), guard_.Bind([this, is_status](const SipMessage& response) {
-    if (response.status == 408) SendReinvite();
+    // A re-INVITE carries the status too.
+    if (response.status == 408) return SendReinvite();
     if (!is_status) return;
     // A room answers 500 if a later request has overtaken this one (RFC 3261, section 12.2.2).
-    if (response.status != 408 && !IsDeliveryFailure(response.status)) return status_backoff_.Reset();
+    if (!IsDeliveryFailure(response.status)) return status_backoff_.Reset();
     if (!status_repeat_time_)
       status_repeat_time_ = context_.scheduler.GetNow() + status_backoff_.TakeDelay(context_.scheduler);
   }));

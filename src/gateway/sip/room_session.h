@@ -78,6 +78,9 @@ class RoomSession {
   void SendReinvite();
   // Replaces a takeover's unanswered direct re-INVITE once the node that the firewall admits has returned.
   void RelayPendingReinvite();
+  void AdoptFirstFlow(const SipPeer& peer);
+  // A transaction keeps the path on which it began.
+  void RestartPendingReinvite();
   void HandleReinviteResponse(const SipMessage& response);
   void HandleReinviteFailure(int status);
   void SendInfo(SipMessage request);
@@ -114,6 +117,7 @@ class RoomSession {
   bool is_superseded_ = false;
   Timestamp refresh_time_;
   bool has_probed_direct_path_ = false;
+  bool has_adopted_flow_ = false;
   bool is_probe_pending_ = false;
   Timestamp probe_time_;
   Timestamp probe_answer_time_;
