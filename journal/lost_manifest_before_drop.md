@@ -9,3 +9,5 @@ A lead of a model tester. After `manifest.json` was deleted from a real store wi
 **Cost.** One read per drop.
 
 **Tests.** `DelayedDropTest.RepeatsUploadWhenStoreLosesManifest` and the one after it. Real nodes with SeaweedFS uploaded again.
+
+A model tester also showed it on real processes, as OP-55.
