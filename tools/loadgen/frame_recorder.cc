@@ -21,6 +21,7 @@ void RecordAudioPacket(const ReceivedFrame& received, RunTime time, ClientHistor
                            ToInteger(stamps.front().participant_id), received.csrc.value_or(0))});
   } else {
     for (const SpeechStamp& stamp : stamps) {
+      if (stamp.packet_number == SpeechStamp::kConcealedPacketNumber) continue;
       history.received_speech.push_back(
           {stamp.packet_number, history.InternSource({stamp.participant_id, SourceKind::kMicrophone})});
     }

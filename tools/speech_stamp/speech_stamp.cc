@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "base/hash.h"
+#include "pipeline/audio/audio_codec.h"
 
 namespace ronde::tools {
 namespace {
@@ -57,8 +58,11 @@ std::vector<SpeechStamp> ReadSpeechStamps(ByteView payload) {
 
 void CopySpeechStamps(std::span<const FramePointer> inputs, Frame& mix) {
   std::vector<SpeechStamp> stamps;
-  for (const FramePointer& input : inputs)
+  for (const FramePointer& input : inputs) {
+    if (IsLossPacket(input->payload))
+      stamps.push_back({input->participant_id, SpeechStamp::kConcealedPacketNumber});
     std::ranges::copy(ReadSpeechStamps(input->payload), std::back_inserter(stamps));
+  }
   if (mix.codec == Codec::kOpus && !stamps.empty()) AddSpeechStamps(stamps, mix.payload);
 }
 

@@ -10,6 +10,9 @@ namespace ronde::tools {
 // Identifies one speech packet of a synthetic client. A mix carries the stamps of the packets in it, so that
 // a listener can account for each. Real clients write none.
 struct SpeechStamp {
+  // In a mix: the speaker's packet was lost and is concealed, so it does not count as received.
+  static constexpr uint32_t kConcealedPacketNumber = UINT32_MAX;
+
   ParticipantId participant_id{};
   uint32_t packet_number = 0;
 

@@ -102,6 +102,8 @@ void CallAudio::DistributePacket(const FramePointer& packet) {
     assignments[index] = listener_selectors_[index].AssignPacket(*packet, now);
 
   for (auto& [codec, mixer] : mixers_) mixer.AddPacket(packet);
+  // A client finds the FEC in the next packet by itself, unless this one fills the hole.
+  if (IsLossPacket(packet->payload)) return;
   for (const auto& [listener_id, listener] : listeners_) {
     const std::optional<AudioAssignment>& assignment =
         assignments[listener.track_indexes.size() - kMinSelectedSlots];

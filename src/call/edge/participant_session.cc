@@ -68,7 +68,10 @@ Status ParticipantSession::EnterCall(MediaConnection& connection, bool is_handov
 void ParticipantSession::AddMicrophone(int track_index, bool is_enabled) {
   Source& source = sources_by_track_[track_index] = {SourceKind::kMicrophone, is_enabled};
   source.audio_ingress = std::make_unique<AudioIngress>(
-      context_.scheduler, context_.counters, std::bind_front(&CallAudio::PublishPacket, &call_.GetAudio()));
+      context_.scheduler, context_.counters, [this](const std::shared_ptr<Frame>& packet) {
+        packet->sync_delay = lip_sync_.AssignAudioDelay(*packet);
+        call_.GetAudio().PublishPacket(packet);
+      });
 }
 
 VideoIngress& ParticipantSession::AddVideoSource(int track_index, SourceKind kind, Codec codec,
@@ -293,6 +296,7 @@ void ParticipantSession::HandleFrame(const ReceivedFrame& received) {
   // A sender has no ownership record, so its connection generation serves as its streams' epoch.
   received.frame->epoch = Epoch{participant_.generation};
   received_bytes_ += std::ssize(received.frame->payload);
+  if (received.sender_time) UpdateLipSync(source.kind, received);
   if (source.video_ingress) {
     if (++received_video_frame_count_ % kFramesPerDelaySample == 0)
       received.frame->ingress_time =
@@ -301,8 +305,18 @@ void ParticipantSession::HandleFrame(const ReceivedFrame& received) {
                                       received.initial_delay);
   } else if (!are_sources_hidden_ && access_ == Access::kAdmitted) {
     // Unlike video, audio reaches listeners before the controller has listed its source.
-    source.audio_ingress->AddPacket(received.frame, !received.lacks_audio_level);
+    source.audio_ingress->AddPacket(received.frame, !received.lacks_audio_level, received.lost_packet_count);
   }
+}
+
+// The microphone belongs to the camera, or to the screen of a sender that has no camera.
+void ParticipantSession::UpdateLipSync(SourceKind kind, const ReceivedFrame& received) {
+  if (kind == SourceKind::kMicrophone)
+    return lip_sync_.AddAudioArrival(*received.sender_time, received.arrival_time);
+  const auto is_camera = [](const auto& entry) { return entry.second.kind == SourceKind::kCamera; };
+  if (kind == SourceKind::kScreen && std::ranges::any_of(sources_by_track_, is_camera)) return;
+  lip_sync_.AddVideoArrival(*received.sender_time, received.arrival_time);
+  received.frame->sync_delay = lip_sync_.GetVideoDelay();
 }
 
 // `IsIsolated` counts unanswered heartbeats, and a process that was paused has sent none.

@@ -6,6 +6,7 @@
 #include "call/edge/video_egress.h"
 #include "call/edge/video_ingress.h"
 #include "pipeline/audio/audio_ingress.h"
+#include "pipeline/audio/lip_sync_estimator.h"
 #include "rtc/rtp/received_frame.h"
 
 namespace ronde {
@@ -116,6 +117,7 @@ class ParticipantSession final : private EdgeCall::Member {
   // Call for each frame. True if the cluster may have confirmed a removal without this node.
   bool DetectIsolation();
   void DetectInterruption(Timestamp arrival_time);
+  void UpdateLipSync(SourceKind kind, const ReceivedFrame& received);
 
   const EdgeContext& context_;
   EdgeCall& call_;
@@ -138,6 +140,7 @@ class ParticipantSession final : private EdgeCall::Member {
   MediaConnection* connection_ = nullptr;
   std::map<int, Source> sources_by_track_;
   FrameRateLimiter frame_limiter_;
+  LipSyncEstimator lip_sync_;
   // When a frame was last handled, and when that last followed a pause.
   Timestamp last_frame_time_ = Timestamp::min();
   Timestamp stall_end_time_;

@@ -115,11 +115,14 @@ struct Frame {
   bool is_replayed = false;
   // A later frame of the same replay follows. Showing this one would step back through old slides.
   bool is_outdated = false;
+  // A mix or composite uses the frame this much later than it arrives, which aligns its sender's audio and
+  // video. Negative only for audio, which a recording then moves back. See `LipSyncEstimator`.
+  TimeDelta sync_delay{};
 
   RONDE_SERIALIZE(codec, epoch, participant_id, position, sequence, references, is_keyframe, temporal_layer,
                   spatial_layer, rotation, width, height, requested_keyframe_layers, incoming_keyframe_layers,
                   is_delayed, audio_level, payload, ingress_time, publish_time, profile, refresh, is_replayed,
-                  is_outdated)
+                  is_outdated, sync_delay)
 };
 
 using FramePointer = std::shared_ptr<const Frame>;

@@ -26,11 +26,19 @@ uint8_t ComputeAudioLevel(SampleView samples);
 // Returns nothing if the packet's header is malformed.
 std::optional<TimeDelta> GetOpusDuration(ByteView payload);
 
+// Returns an Opus packet that replaces a lost one before `next_payload`, which is well-formed, and has its
+// duration. It has no frame data, so any decoder conceals it (RFC 6716, section 3.2.1). If `is_adjacent`, its
+// padding holds `next_payload`, from whose in-band FEC an `AudioDecoder` recovers the audio.
+Bytes CreateLossPacket(ByteView next_payload, bool is_adjacent);
+bool IsLossPacket(ByteView payload);
+
 class AudioDecoder {
  public:
   virtual ~AudioDecoder() = default;
   // Returns no samples for a malformed packet.
   virtual Samples DecodePacket(ByteView payload) = 0;
+  // Returns a substitute for a lost packet. The parameters are those of `CreateLossPacket`.
+  virtual Samples ConcealLoss(ByteView next_payload, bool is_adjacent) = 0;
 };
 
 class AudioEncoder {

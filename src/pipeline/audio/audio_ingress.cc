@@ -1,5 +1,7 @@
 #include "pipeline/audio/audio_ingress.h"
 
+#include "pipeline/audio/pitch_concealer.h"
+
 namespace ronde {
 namespace {
 
@@ -20,24 +22,59 @@ TimeDelta GetDuration(const Frame& packet) {
   return GetOpusDuration(packet.payload).value_or(0us);
 }
 
+bool NeedsTranscoding(const Frame& packet, TimeDelta duration) {
+  return packet.codec != Codec::kOpus || duration != kAudioPacketDuration;
+}
+
 }  // namespace
 
 AudioIngress::AudioIngress(const Scheduler& scheduler, Counters& counters, PacketCallback on_packet)
     : scheduler_(scheduler), counters_(counters), on_packet_(std::move(on_packet)) {}
 
-void AudioIngress::AddPacket(const std::shared_ptr<Frame>& packet, bool has_audio_level) {
+void AudioIngress::AddPacket(const std::shared_ptr<Frame>& packet, bool has_audio_level,
+                             int lost_packet_count) {
+  if (lost_packet_count > 0) ReplaceLostPackets(*packet, has_audio_level, lost_packet_count);
   const TimeDelta duration = GetDuration(*packet);
   if (!AdmitAudio(duration)) return counters_.Increment("audio_rate_limited_packets");
   // RTP timestamps can step back, as when a PBX changes its source, and later stages drop what is out of
   // order.
   packet->position.capture_time = std::max(packet->position.capture_time, end_time_);
   end_time_ = packet->position.capture_time + duration;
-  if (packet->codec != Codec::kOpus || duration != kAudioPacketDuration) return TranscodePacket(*packet);
+  if (!NeedsTranscoding(*packet, duration)) return PassPacket(packet, has_audio_level);
+  EncodeSamples(*packet, DecodePacket(*packet, GetSampleRate(packet->codec)));
+}
+
+// A lost packet is assumed to have the duration of the next one. It may also have carried no audio at all.
+void AudioIngress::ReplaceLostPackets(const Frame& next_packet, bool has_audio_level, int lost_packet_count) {
+  const TimeDelta duration = GetDuration(next_packet);
+  if (duration == 0us) return;
+  const CaptureTime next_time = next_packet.position.capture_time;
+  int64_t count = std::min<int64_t>(lost_packet_count, (next_time - end_time_ + duration / 2) / duration);
+  // Of a longer loss, only the last packet is replaced, which FEC may hold.
+  if (count * duration > PitchConcealer::kMaxDuration) count = 1;
+  for (; count > 0 && AdmitAudio(duration); --count) {
+    counters_.Increment("audio_concealed_packets");
+    const auto packet = std::make_shared<Frame>(next_packet);
+    packet->position.capture_time = std::max(end_time_, next_time - count * duration);
+    end_time_ = packet->position.capture_time + duration;
+    if (NeedsTranscoding(next_packet, duration)) {
+      AudioDecoder& decoder = SelectDecoder(packet->codec, GetSampleRate(packet->codec));
+      EncodeSamples(*packet, decoder.ConcealLoss(next_packet.payload, count == 1));
+    } else {
+      packet->payload = CreateLossPacket(next_packet.payload, count == 1);
+      packet->audio_level = std::min(last_audio_level_, next_packet.audio_level);
+      PassPacket(packet, has_audio_level);
+    }
+  }
+}
+
+void AudioIngress::PassPacket(const std::shared_ptr<Frame>& packet, bool has_audio_level) {
   if (!has_audio_level) {
     packet->audio_level = packet->payload.size() <= kMaxDtxPacketSize
                               ? kSilentAudioLevel
                               : ComputeAudioLevel(DecodePacket(*packet, kLevelSampleRate));
   }
+  last_audio_level_ = packet->audio_level;
   on_packet_(packet);
 }
 
@@ -48,21 +85,24 @@ bool AudioIngress::AdmitAudio(TimeDelta duration) {
   return true;
 }
 
-Samples AudioIngress::DecodePacket(const Frame& packet, int sample_rate) {
-  if (const std::pair format(packet.codec, sample_rate); format != format_) {
+AudioDecoder& AudioIngress::SelectDecoder(Codec codec, int sample_rate) {
+  if (const std::pair format(codec, sample_rate); format != format_) {
     format_ = format;
-    decoder_ = CreateAudioDecoder(packet.codec, sample_rate);
+    decoder_ = CreateAudioDecoder(codec, sample_rate);
     encoder_.reset();
     pending_samples_.clear();
   }
-  Samples samples = decoder_->DecodePacket(packet.payload);
+  return *decoder_;
+}
+
+Samples AudioIngress::DecodePacket(const Frame& packet, int sample_rate) {
+  Samples samples = SelectDecoder(packet.codec, sample_rate).DecodePacket(packet.payload);
   if (samples.empty()) counters_.Increment("audio_malformed_packets");
   return samples;
 }
 
-void AudioIngress::TranscodePacket(const Frame& packet) {
+void AudioIngress::EncodeSamples(const Frame& packet, SampleView samples) {
   const int sample_rate = GetSampleRate(packet.codec);
-  const Samples samples = DecodePacket(packet, sample_rate);
   if (samples.empty()) return;
   if (!encoder_) encoder_ = CreateAudioEncoder(Codec::kOpus, sample_rate);
 

@@ -19,14 +19,19 @@ class AudioIngress {
 
   // Takes any audio codec and packet duration, in order. Counts and drops a malformed packet, and audio that
   // arrives at more than twice its real-time rate. A packet that overlaps its predecessor is moved to that
-  // one's end. `has_audio_level` is true if the packet had the RFC 6464 header extension.
-  void AddPacket(const std::shared_ptr<Frame>& packet, bool has_audio_level);
+  // one's end. `has_audio_level` is true if the packet had the RFC 6464 header extension. The
+  // `lost_packet_count` packets before it are replaced: see `CreateLossPacket`.
+  void AddPacket(const std::shared_ptr<Frame>& packet, bool has_audio_level, int lost_packet_count = 0);
 
  private:
   bool AdmitAudio(TimeDelta duration);
+  void ReplaceLostPackets(const Frame& next_packet, bool has_audio_level, int lost_packet_count);
+  void PassPacket(const std::shared_ptr<Frame>& packet, bool has_audio_level);
+  AudioDecoder& SelectDecoder(Codec codec, int sample_rate);
   // Counts a malformed packet, for which it returns no samples.
   Samples DecodePacket(const Frame& packet, int sample_rate);
-  void TranscodePacket(const Frame& packet);
+  // `samples` start at the position of `packet`, and have its codec's rate.
+  void EncodeSamples(const Frame& packet, SampleView samples);
 
   const Scheduler& scheduler_;
   Counters& counters_;
@@ -40,6 +45,7 @@ class AudioIngress {
   CaptureTime pending_time_;
   // Of the latest admitted packet.
   CaptureTime end_time_;
+  uint8_t last_audio_level_ = kSilentAudioLevel;
   // When the admitted audio would have finished arriving at the maximum rate.
   Timestamp admitted_until_;
 };

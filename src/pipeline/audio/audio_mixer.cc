@@ -117,10 +117,7 @@ bool AudioMixer::IsTickComplete() const {
 }
 
 void AudioMixer::SelectInputs() {
-  for (Speaker& speaker : speakers_) {
-    speaker.input.entry = {};
-    speaker.input.samples.clear();
-  }
+  for (Speaker& speaker : speakers_) speaker.input.ClearEntry();
   for (auto& [participant_id, buffer] : buffers_) {
     if (!buffer.HasEntry(tick_time_)) continue;
     JitterBuffer::Entry entry = buffer.TakeEntry();
@@ -131,11 +128,7 @@ void AudioMixer::SelectInputs() {
       speaker = {.participant_id = participant_id};
       UpdateOwnBus(speaker);
     }
-    MixInput& input = speaker.input;
-    input.UpdatePeakLevel(entry.packet->audio_level);
-    if (entry.merged_packet)
-      input.peak_level = std::min<int>(entry.merged_packet->audio_level, input.peak_level);
-    input.entry = std::move(entry);
+    speaker.input.SetEntry(std::move(entry));
   }
   std::erase_if(buffers_, [&](const auto& entry) { return entry.second.IsExpired(tick_time_); });
 }

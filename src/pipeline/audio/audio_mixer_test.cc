@@ -87,6 +87,7 @@ class MixerHarness {
                                         .audio_level = level,
                                         .payload = encoder->EncodePacket(GenerateTone(
                                             kToneFrequencies.at(speaker_number - 1), level, 48'000))});
+      packet->sync_delay = get_sync_delay(time);
       sent_stamps.push_back({participant_id, static_cast<uint32_t>(sent_stamps.size())});
       tools::AddSpeechStamps({&sent_stamps.back(), 1}, packet->payload);
       arrival_times_.push_back(origin + get_arrival_time(time));
@@ -109,6 +110,8 @@ class MixerHarness {
   const Timestamp origin = world.GetNow();
   Counters counters;
   std::vector<SpeechStamp> sent_stamps;
+  // Takes a packet's capture time.
+  std::function<TimeDelta(TimeDelta)> get_sync_delay = [](TimeDelta) { return 0us; };
 
  private:
   const Codec codec_;
@@ -117,6 +120,21 @@ class MixerHarness {
   std::vector<Timestamp> arrival_times_;
   std::deque<Listener> listeners_;
 };
+
+TEST(AudioMixerTest, FollowsTheSyncDelayWithoutLosingAPacket) {
+  MixerHarness harness;
+  const MixerHarness::Listener& listener = harness.AddListener(9);
+  harness.get_sync_delay = [](TimeDelta time) { return time < 1s ? 0ms : (time < 5s ? 400ms : -100ms); };
+  harness.ScheduleTurn(1, 0s, 600);
+  harness.world.RunFor(13s);
+  EXPECT_EQ(ListStamps(listener.outputs), harness.sent_stamps);
+  for (const MixOutput& output : listener.outputs) {
+    const TimeDelta time = output.arrival_time - harness.origin;
+    if (time >= 5s && time < 9s) continue;
+    ASSERT_NEAR((output.time - output.arrival_time) / 1.0ms, time >= 1s && time < 5s ? 400 : 0, 20)
+        << time / 1ms;
+  }
+}
 
 TEST(AudioMixerTest, EachListenerHearsEverySpeakerExceptItself) {
   for (const Codec codec : {Codec::kOpus, Codec::kPcmu, Codec::kPcma, Codec::kG722}) {

@@ -14,12 +14,17 @@ constexpr TimeDelta kJitterWindow = 5s;
 constexpr TimeDelta kDelayWindow = 500ms;
 // Speech catches up by one packet per interval. A shorter one is more audible.
 constexpr TimeDelta kMergeInterval = 100ms;
+// A conversation suffers more from a longer delay than from the offset that remains.
+constexpr TimeDelta kMaxSyncDelay = 1s;
 
 }  // namespace
 
 void JitterBuffer::AddPacket(const FramePointer& packet, Timestamp now, Timestamp next_tick_time) {
   if (position_ && packet->position <= *position_) return;
-  Timestamp time = tick_time_ + kAudioPacketDuration;
+  const TimeDelta previous_sync_delay =
+      std::exchange(sync_delay_, std::clamp(packet->sync_delay, 0us, kMaxSyncDelay));
+  const Timestamp due_time = now + sync_delay_;
+  Timestamp time = tick_time_ + kAudioPacketDuration + std::max(0us, sync_delay_ - previous_sync_delay);
   if (position_ && position_->generation == packet->position.generation) {
     const TimeDelta interval = std::max<TimeDelta>(
         kAudioPacketDuration,
@@ -27,9 +32,10 @@ void JitterBuffer::AddPacket(const FramePointer& packet, Timestamp now, Timestam
     UpdateJitter(interval, now);
     // A pause keeps its length, as far as the jitter needs the delay.
     if (interval > kAudioPacketDuration)
-      time = std::max(time, std::clamp(tick_time_ + interval, now, now + GetPeakLateness() - lateness_));
+      time = std::max(time,
+                      std::clamp(tick_time_ + interval, due_time, due_time + GetPeakLateness() - lateness_));
   } else {
-    time = std::max(time, now);
+    time = std::max(time, due_time);
     delay_window_end_time_ = now + kDelayWindow;
     min_delay_ = excess_delay_ = {};
   }
@@ -37,12 +43,12 @@ void JitterBuffer::AddPacket(const FramePointer& packet, Timestamp now, Timestam
   arrival_time_ = now;
   time = next_tick_time + std::chrono::ceil<AudioPacketCount>(std::max(0us, time - next_tick_time));
 
-  excess_delay_ = std::min(excess_delay_, time - now + lateness_ - GetPeakLateness());
+  excess_delay_ = std::min(excess_delay_, time - due_time + lateness_ - GetPeakLateness());
   if (!ReduceDelay(packet)) {
     tick_time_ = time;
     entries_.push_back({time, now, packet});
   }
-  while (tick_time_ - now > max_delay_ && entries_.size() > 1) {
+  while (tick_time_ - due_time > max_delay_ && entries_.size() > 1) {
     entries_.pop_front();
     for (Entry& entry : entries_) entry.tick_time -= kAudioPacketDuration;
     tick_time_ -= kAudioPacketDuration;
@@ -64,7 +70,9 @@ JitterBuffer::Entry JitterBuffer::TakeEntry() {
   return entry;
 }
 
-bool JitterBuffer::HasBacklog() const { return std::ssize(entries_) * kAudioPacketDuration > kMaxLateness; }
+bool JitterBuffer::HasBacklog() const {
+  return std::ssize(entries_) * kAudioPacketDuration > kMaxLateness + sync_delay_;
+}
 
 bool JitterBuffer::IsExpired(Timestamp now) const {
   return IsEmpty() && now - arrival_time_ > 2 * kJitterWindow;
@@ -82,7 +90,7 @@ void JitterBuffer::UpdateJitter(TimeDelta capture_interval, Timestamp now) {
 }
 
 void JitterBuffer::UpdateExcessDelay(Timestamp now) {
-  min_delay_ = std::min(min_delay_, tick_time_ - now + lateness_);
+  min_delay_ = std::min(min_delay_, tick_time_ - now - sync_delay_ + lateness_);
   if (now < delay_window_end_time_) return;
   excess_delay_ = std::exchange(min_delay_, TimeDelta::max()) - GetPeakLateness();
   delay_window_end_time_ = now + kDelayWindow;

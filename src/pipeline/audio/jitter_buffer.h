@@ -16,7 +16,7 @@ constexpr bool IsSpeechLevel(int level) { return level <= 55; }
 //
 // A packet that misses its tick takes the next one and delays those after it, so the delay grows to the
 // source's jitter and nothing is lost. Delay that the recent jitter does not need is removed in pauses, or
-// else by crossfading two packets into one.
+// else by crossfading two packets into one. A packet's `Frame::sync_delay` is added to that delay.
 class JitterBuffer {
  public:
   // 200 ms of jitter on packets of 120 ms. The delay that a longer stall adds is removed at once.
@@ -68,6 +68,7 @@ class JitterBuffer {
   Timestamp tick_time_;
   // Against the least delayed of the recent packets.
   TimeDelta lateness_{};
+  TimeDelta sync_delay_{};
 
   // Of the current and the previous jitter window.
   TimeDelta peak_lateness_{};

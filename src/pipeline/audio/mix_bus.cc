@@ -10,10 +10,31 @@ namespace {
 constexpr int kReplacementMargin = 6;
 // In dB per packet. Speech at -25 dBov stays in the mix for 600 ms after its end.
 constexpr int kPeakDecay = 1;
+// A listener's decoder is disturbed by each change between a speaker's encoder and that of a bus, so a
+// speaker who keeps losing packets stays on the bus's. A higher value costs encodes.
+constexpr int kLossHoldTickCount = 10s / kAudioPacketDuration;
 
 }  // namespace
 
 void MixInput::UpdatePeakLevel(int level) { peak_level = std::min(level, peak_level + kPeakDecay); }
+
+void MixInput::ClearEntry() {
+  if (entry.packet && samples.empty()) {
+    if (undecoded_packets.size() == undecoded_packets.capacity())
+      undecoded_packets.erase(undecoded_packets.begin());
+    undecoded_packets.push_back(std::move(entry.packet));
+  }
+  entry = {};
+  samples.clear();
+}
+
+void MixInput::SetEntry(JitterBuffer::Entry new_entry) {
+  entry = std::move(new_entry);
+  UpdatePeakLevel(entry.packet->audio_level);
+  if (entry.merged_packet) peak_level = std::min<int>(entry.merged_packet->audio_level, peak_level);
+  lossy_tick_count =
+      IsLossPacket(entry.packet->payload) ? kLossHoldTickCount : std::max(0, lossy_tick_count - 1);
+}
 
 SampleView MixInput::GetSamples(int sample_rate) {
   if (!samples.empty()) return samples;
@@ -24,6 +45,10 @@ SampleView MixInput::GetSamples(int sample_rate) {
     decoded.resize(sample_count);
     return decoded;
   };
+  if (lossy_tick_count > 0) {
+    for (const FramePointer& packet : undecoded_packets) decode_packet(*packet);
+  }
+  undecoded_packets.clear();
   samples = decode_packet(*entry.packet);
   if (entry.merged_packet) {
     const Samples next_samples = decode_packet(*entry.merged_packet);
@@ -54,7 +79,9 @@ std::optional<MixOutput> MixBus::MixInputs(MixInputList inputs, Timestamp tick_t
                                             &MixInput::peak_level);
   inputs.erase(noise.begin(), noise.end());
   const JitterBuffer::Entry& entry = primary.entry;
-  const bool is_unchanged = inputs.size() == 1 && codec_ == Codec::kOpus && !entry.merged_packet;
+  const bool is_unchanged =
+      inputs.size() == 1 && codec_ == Codec::kOpus && !entry.merged_packet && primary.lossy_tick_count == 0;
+  if (is_unchanged) encoder_.reset();
   ++(is_unchanged ? passed_packet_count_ : encoded_packet_count_);
   return MixOutput{is_unchanged ? entry.packet : EncodeMix(inputs), tick_time, entry.arrival_time};
 }

@@ -21,8 +21,15 @@ struct MixInput {
   int peak_level = kSilentAudioLevel;
   // Null until one of the speaker's packets is decoded.
   std::unique_ptr<AudioDecoder> decoder;
+  // The latest packets that no bus has decoded. Concealment continues from them.
+  boost::container::static_vector<FramePointer, 4> undecoded_packets;
+  // The packets are decoded and encoded again for this many more ticks, because one was lost.
+  int lossy_tick_count = 0;
 
-  // Call once per packet.
+  // Call at the start of each tick.
+  void ClearEntry();
+  void SetEntry(JitterBuffer::Entry new_entry);
+  // Call once per packet, unless `SetEntry` is used.
   void UpdatePeakLevel(int level);
   // Requires a packet.
   SampleView GetSamples(int sample_rate);
@@ -39,7 +46,7 @@ struct MixOutput {
 };
 
 // One mix of up to three speakers: a primary one, and each other one that is above the noise level. With
-// nothing to add, an Opus packet passes unchanged.
+// nothing to add, an Opus packet passes unchanged, unless its speaker has lost one recently.
 class MixBus {
  public:
   MixBus(Counters& counters, Codec codec, MixObserver observer);
@@ -59,7 +66,7 @@ class MixBus {
   uint64_t& passed_packet_count_;
   uint64_t& encoded_packet_count_;
   ParticipantId primary_speaker_{};
-  // Null until the first packet that cannot pass unchanged.
+  // Null while packets pass unchanged.
   std::unique_ptr<AudioEncoder> encoder_;
 };
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <vector>
 
 #include "media/model/transit_window.h"
 #include "media/stamp/frame_stamp.h"
@@ -23,6 +24,7 @@ class TileState {
   explicit TileState(SourceId source) : source_(source) {}
 
   // Takes the decodable frames in order. `stamped_capture_time` is what the composite's stamp will repeat.
+  // A frame is shown after its `sync_delay`, and counts as late by its arrival alone.
   void AddFrame(const Frame& frame, TimeDelta stamped_capture_time, Timestamp now,
                 ImagePointer image = nullptr);
   // Returns nothing before the first frame. A late tile keeps the frame that it showed last.
@@ -38,6 +40,15 @@ class TileState {
   void ClearFrames();
 
  private:
+  struct QueuedFrame {
+    Timestamp due_time;
+    TimeDelta capture_time;
+    ImagePointer image;
+  };
+
+  // Drops the frames before the newest one that is due.
+  void DropOutdatedFrames(Timestamp now);
+
   const SourceId source_;
   TransitWindow transit_window_;
   Timestamp arrival_time_;
@@ -45,9 +56,9 @@ class TileState {
   std::optional<Timestamp> delay_start_time_;
   bool is_delayed_ = false;
   bool is_hidden_ = false;
-  std::optional<TimeDelta> newest_capture_time_;
+  // The newest frame that is due, if any, and the later ones.
+  std::vector<QueuedFrame> frames_;
   std::optional<TimeDelta> shown_capture_time_;
-  ImagePointer newest_image_;
   ImagePointer shown_image_;
 };
 

@@ -89,6 +89,18 @@ TEST_F(TileStateTest, FlagsATileWhoseDelayGrowsSlowly) {
   ExpectKnownIssue("6.8", SelectFrame(6s)->is_late);
 }
 
+TEST_F(TileStateTest, HoldsFramesForTheirSyncDelayUpToTheDeadline) {
+  for (const TimeDelta sync_delay : {120ms, 200ms, 600ms}) {
+    TileState tile(kSource);
+    for (TimeDelta time = 0s; time <= 1s; time += 40ms) {
+      tile.AddFrame({.position = {1, CaptureTime(time)}, .sync_delay = sync_delay}, time, Timestamp(time));
+      const TimeDelta expected_time = std::max(0us, time - std::min(sync_delay, TileState::kDeadline));
+      EXPECT_EQ(tile.SelectFrame(40ms, Timestamp(time)), (TileStamp{kSource, expected_time, false}));
+    }
+    EXPECT_TRUE(tile.SelectFrame(40ms, Timestamp(1241ms))->is_late);
+  }
+}
+
 TEST_F(TileStateTest, ForgetsTransitTimesWhenSenderReconnects) {
   AddFrame(0s, 0s);
   AddFrame(1s, 2s, 2);

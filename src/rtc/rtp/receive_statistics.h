@@ -13,8 +13,12 @@ class ReceiveStatistics {
 
   // True if the packet can be neither a later nor a delayed one of the recorded sequence.
   bool IsOutOfSequence(const RtpHeader& header) const {
-    const auto step = static_cast<int16_t>(header.sequence_number - highest_sequence_number_);
-    return step != 1 && received_count_ > 0 && IsImplausibleStep(step, header.timestamp);
+    const int step = GetSequenceStep(header);
+    return step != 1 && IsImplausibleStep(step, header.timestamp);
+  }
+  // From the highest recorded sequence number. Returns 1 for the first packet.
+  int GetSequenceStep(const RtpHeader& header) const {
+    return received_count_ > 0 ? static_cast<int16_t>(header.sequence_number - highest_sequence_number_) : 1;
   }
   // Returns true if the packet has the highest sequence number so far.
   bool RecordPacket(const RtpHeader& header, Timestamp arrival_time);

@@ -28,6 +28,7 @@ void ReceiveTrack::BindSsrc(int layer_index, uint32_t ssrc) {
   layer.statistics.emplace(clock_rate_);
   layer.video.reset();
   layer.held_packet.reset();
+  layer.sender_report.reset();
   capture_clock_.ResetLayer(layer_index);
 }
 
@@ -85,6 +86,7 @@ void ReceiveTrack::ReceiveAudioPacket(int layer_index, const RtpPacketView& pack
     capture_clock_ = CaptureClock(clock_rate_, options_.get_wall_time);
     BindSsrc(layer_index, header.ssrc);
   }
+  const int lost_packet_count = layers_[layer_index].statistics->GetSequenceStep(header) - 1;
   if (!layers_[layer_index].statistics->RecordPacket(header, arrival_time)) {
     ++counters_.late_packets;
     return;
@@ -105,7 +107,8 @@ void ReceiveTrack::ReceiveAudioPacket(int layer_index, const RtpPacketView& pack
                              .csrc = header.csrc,
                              .arrival_time = arrival_time,
                              .packet_count = 1,
-                             .lacks_audio_level = !header.audio_level});
+                             .lacks_audio_level = !header.audio_level,
+                             .lost_packet_count = lost_packet_count});
 }
 
 // All packets of one event have its start as their timestamp (RFC 4733, section 2.5.1.2). Some gateways give
@@ -195,6 +198,8 @@ void ReceiveTrack::ReceiveSenderReport(int layer_index, const SenderReport& repo
   Layer& layer = layers_[layer_index];
   const int32_t missing_count = layer.statistics->RecordSenderReport(report, arrival_time);
   if (missing_count > 0 && layer.video) layer.video->SuspectTailLoss(missing_count, arrival_time);
+  // A sender without a wall clock reports zero (RFC 3550, section 6.4.1).
+  if (report.ntp_time != 0) layer.sender_report = report;
   capture_clock_.RecordSenderReport(layer_index, report, arrival_time);
 }
 
@@ -249,8 +254,7 @@ void ReceiveTrack::DeliverSpatialLayers(int layer_index, const AssembledFrame& p
   if (!splitter) splitter.emplace(parameters_.spatial_layer_count);
   ReceivedFrame received = picture.received;
   received.track_index = track_index_;
-  received.frame->position.capture_time =
-      capture_clock_.AssignCaptureTime(layer_index, received.rtp_timestamp);
+  AssignTimes(layer_index, received);
   const std::vector<std::shared_ptr<Frame>> frames =
       splitter->SplitPicture(*received.frame, picture.layer_frames);
   for (int index = 0; index < std::ssize(frames); ++index) {
@@ -268,9 +272,19 @@ void ReceiveTrack::DeliverFrame(int layer_index, ReceivedFrame received) {
   received.layer_index = layer_index;
   if (received.frame->profile != StreamProfile::kBaseline)
     received.rtp_timestamp = layers_[layer_index].decoding_clock.AddFrame(received.rtp_timestamp);
+  AssignTimes(layer_index, received);
+  if (callbacks_.on_frame) callbacks_.on_frame(std::move(received));
+}
+
+void ReceiveTrack::AssignTimes(int layer_index, ReceivedFrame& received) {
   received.frame->position.capture_time =
       capture_clock_.AssignCaptureTime(layer_index, received.rtp_timestamp);
-  if (callbacks_.on_frame) callbacks_.on_frame(std::move(received));
+  if (const std::optional<SenderReport>& report = layers_[layer_index].sender_report) {
+    received.sender_time =
+        SubtractNtp(report->ntp_time, 0) +
+        ConvertFromRtpTicks(static_cast<int32_t>(received.rtp_timestamp - report->rtp_timestamp),
+                            clock_rate_);
+  }
 }
 
 }  // namespace ronde

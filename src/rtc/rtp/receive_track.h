@@ -60,6 +60,7 @@ class ReceiveTrack {
     std::optional<SpatialLayerSplitter> splitter;  // Created by the first VP9 or AV1 picture.
     std::unique_ptr<HeldPacket> held_packet;
     DecodingClock decoding_clock;
+    std::optional<SenderReport> sender_report;
   };
 
   // Restarts the layer once two consecutive packets are out of sequence (RFC 3550, appendix A.1).
@@ -74,6 +75,7 @@ class ReceiveTrack {
   void DeliverVideoFrames(int layer_index, Timestamp now);
   void DeliverSpatialLayers(int layer_index, const AssembledFrame& picture);
   void DeliverFrame(int layer_index, ReceivedFrame received);
+  void AssignTimes(int layer_index, ReceivedFrame& received);
 
   int track_index_;
   const bool sends_nack_;

@@ -24,6 +24,11 @@ struct ReceivedFrame {
   TimeDelta initial_delay{};
   // An audio packet had no RFC 6464 header extension, which a sender may omit even if it was negotiated.
   bool lacks_audio_level = false;
+  // Of the sequence numbers directly before an audio packet.
+  int lost_packet_count = 0;
+  // The capture time by the sender's reports, on a clock that all its tracks share and whose origin is
+  // unknown.
+  std::optional<TimeDelta> sender_time;
 };
 
 }  // namespace ronde
