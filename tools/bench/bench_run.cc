@@ -9,6 +9,8 @@
 #include <random>
 
 #include "platform/core_count.h"
+#include "platform/files.h"
+#include "platform/http_server.h"
 #include "platform/signals.h"
 #include "platform/system_client_network.h"
 #include "platform/toml_file.h"
@@ -109,6 +111,9 @@ void PrefixCallIds(std::optional<uint32_t> run_id, RunHistory& history) {
     call.call_id = prefix + call.call_id;
     if (!ValidateCallId(call.call_id)) call.call_id = prefix + std::to_string(call_index);
   }
+  for (CallScript& script : history.plan.workload.scripts) {
+    if (run_id) script.call_id = fmt::format("{:08x}.{}", *run_id, script.call_id);
+  }
 }
 
 struct SignalWatch {
@@ -117,10 +122,33 @@ struct SignalWatch {
   Registration registration = WatchTerminationSignals(loop, [this] { is_interrupted = true; });
 };
 
-// `driver` is null for an external cluster.
+// The nodes need the receiver's URL before the run's clock exists.
+struct WebhookEndpoint final : HttpService {
+  void HandleRequest(HttpRequest request, HttpResponder responder) override {
+    if (receiver != nullptr) receiver->HandleRequest(std::move(request), std::move(responder));
+  }
+  void AcceptWebSocket(std::string_view, std::unique_ptr<WebSocket>) override {}
+
+  WebhookReceiver* receiver = nullptr;
+  std::unique_ptr<HttpServer> server;
+};
+
+Status StartWebhookEndpoint(EventLoop& loop, const std::filesystem::path& directory,
+                            WebhookEndpoint& endpoint, LocalClusterOptions& options) {
+  Result<std::unique_ptr<HttpServer>> server =
+      HttpServer::Start(loop, *SocketAddress::Parse("127.0.0.1:0"), endpoint);
+  if (!server) return server.GetError();
+  endpoint.server = *std::move(server);
+  options.webhook_url = fmt::format("http://{}/", endpoint.server->GetLocalAddress().ToString());
+  options.webhook_secret_file = directory / "webhook-secret";
+  return WriteWholeFile(options.webhook_secret_file, GenerateClusterKeys().api_key, 0600);
+}
+
+// `driver` and `webhook_endpoint` are null for an external cluster.
 Result<BenchResult> RunPlanOnCluster(RunHistory empty_history, const ClusterEndpoints& endpoints,
-                                     ClusterDriver* driver, SignalWatch& signal_watch,
-                                     const BenchOptions& options, const ProgressCallback& on_progress) {
+                                     ClusterDriver* driver, WebhookEndpoint* webhook_endpoint,
+                                     SignalWatch& signal_watch, const BenchOptions& options,
+                                     const ProgressCallback& on_progress) {
   EventLoop& loop = signal_watch.loop;
   const Result<SocketAddress> local_address = FindLocalAddress(endpoints.http_addresses.front());
   if (!local_address) return local_address.GetError();
@@ -152,11 +180,13 @@ Result<BenchResult> RunPlanOnCluster(RunHistory empty_history, const ClusterEndp
         loop, *etcd_network, start_time,
         history.share.index == 0 ? endpoints.etcd_addresses : std::vector<SocketAddress>(),
         history.usage.metadata_samples);
-    const RunCoordinator coordinator =
+    RunCoordinator coordinator =
         driver ? RunCoordinator(loop, *network, start_time, *driver, history, on_progress)
                : RunCoordinator(loop, *network, start_time, endpoints, history, on_progress);
+    if (webhook_endpoint != nullptr) webhook_endpoint->receiver = coordinator.FindWebhookReceiver();
     while (!loop.RunUntil([&] { return signal_watch.is_interrupted || coordinator.IsFinished(); }, 1h)) {
     }
+    if (webhook_endpoint != nullptr) webhook_endpoint->receiver = nullptr;
   }
   for (ClientThread& thread : threads) result.generator_load.Add(thread.Stop());
   if (signal_watch.is_interrupted)
@@ -185,6 +215,12 @@ Result<BenchResult> RunOnLocalCluster(RunHistory history, const BenchOptions& op
   if (const Status status = PrepareNodeLimits(options, workload.cluster, cluster_options); !status)
     return status.GetError();
   SignalWatch signal_watch;
+  WebhookEndpoint webhook_endpoint;
+  if (workload.webhook_receiver) {
+    const Status status = StartWebhookEndpoint(signal_watch.loop, temporary_directory.GetPath(),
+                                               webhook_endpoint, cluster_options);
+    if (!status) return status.GetError();
+  }
   const Result<std::unique_ptr<LocalCluster>> cluster = LocalCluster::Start(cluster_options);
   if (!cluster) return cluster.GetError();
   if (const std::optional<DataRate> rate = workload.cluster.node_link_rate) {
@@ -197,8 +233,8 @@ Result<BenchResult> RunOnLocalCluster(RunHistory history, const BenchOptions& op
   BenchOptions local_options = options;
   if (options.enable_etcd_tls)
     local_options.etcd_tls_directory = data_directory / kEtcdTlsDirectoryName / kEtcdClientDirectoryName;
-  return RunPlanOnCluster(std::move(history), driver.GetEndpoints(), &driver, signal_watch, local_options,
-                          on_progress);
+  return RunPlanOnCluster(std::move(history), driver.GetEndpoints(), &driver, &webhook_endpoint, signal_watch,
+                          local_options, on_progress);
 }
 
 Result<BenchResult> RunOnExternalCluster(RunHistory history, const BenchOptions& options,
@@ -208,6 +244,8 @@ Result<BenchResult> RunOnExternalCluster(RunHistory history, const BenchOptions&
                  fmt::format("--generator-index={} is not below --generator-count={}",
                              options.generator_index, options.generator_count)};
   }
+  if (history.plan.workload.webhook_receiver)
+    return Error{ErrorCode::kInvalidArgument, "the table `webhooks` needs a cluster that the run starts"};
   history.share = CreateGeneratorShare(history, options.generator_index, options.generator_count);
   if (const Status status = ValidateExternalCluster(*options.external_cluster, history); !status)
     return status.GetError();
@@ -215,7 +253,7 @@ Result<BenchResult> RunOnExternalCluster(RunHistory history, const BenchOptions&
                 history);
   SignalWatch signal_watch;
   Result<BenchResult> result = RunPlanOnCluster(std::move(history), *options.external_cluster, nullptr,
-                                                signal_watch, options, on_progress);
+                                                nullptr, signal_watch, options, on_progress);
   if (!result || !options.faults_path) return result;
   if (const Status status = SetExternalFaults(LoadTomlFile(*options.faults_path), result->history); !status) {
     result->history.run_errors.push_back(status.GetError().message);

@@ -21,6 +21,9 @@ constexpr int kLargeClusterNodeCount = 12;
 // renditions stop that much before composites.
 constexpr int kSlotsPerMarginSlot = 50;
 
+// Later than any run, and small enough to add to.
+constexpr RunTime kNeverTime = RunTime::max() / 2;
+
 constexpr int kReplicaCount = 3;
 // An append is a write and a sync, which together must take less than the writer's timeout.
 constexpr TimeDelta kMinFailingDiskDelay = 200ms;
@@ -153,6 +156,43 @@ bool ClusterTimeline::HasFault(NodeId node_id, RunTime start, RunTime end) const
   return std::ranges::any_of(history_.node_events, [&](const NodeEventRecord& event) {
     return IsInEffect(event, start, end) && std::ranges::count(event.node_ids, node_id) > 0;
   });
+}
+
+bool ClusterTimeline::HasNodeFault(RunTime start, RunTime end) const {
+  return std::ranges::any_of(history_.node_events, [&](const NodeEventRecord& event) {
+    return IsInEffect(event, start, end) && !event.node_ids.empty();
+  });
+}
+
+RunTime ClusterTimeline::FindRecoveryTime(RunTime time, TimeDelta margin) const {
+  // The events are in the order of their application.
+  for (const NodeEventRecord& event : history_.node_events) {
+    if (IsInEffect(event, time - margin, time + margin))
+      time = std::max(time, event.undo_time.value_or(kNeverTime) + margin);
+  }
+  return time;
+}
+
+bool ClusterTimeline::IsMetadataDown(RunTime start, RunTime end) const {
+  std::vector<const NodeEventRecord*> host_events;
+  for (const NodeEventRecord& event : history_.node_events) {
+    if (event.apply_time > start || event.undo_time.value_or(RunTime::max()) <= end) continue;
+    const EventAction action = history_.plan.events[event.event_index].definition.action;
+    if (action == EventAction::kStopMetadata) return true;
+    if (action != EventAction::kPartitionControl) host_events.push_back(&event);
+  }
+  return IsControlMajority(host_events);
+}
+
+bool ClusterTimeline::CanLoseNodeState(NodeId node_id, RunTime start, RunTime end) const {
+  const std::vector<const NodeEventRecord*> events =
+      FindEvents([](const WorkloadEvent&) { return true; }, start, end);
+  const auto is_complete_drain = [this](const NodeEventRecord* event) {
+    // The restart kills a node that still drains.
+    return history_.plan.events[event->event_index].definition.action == EventAction::kDrainNode &&
+           event->undo_time.value_or(kNeverTime) - event->apply_time > kResumeDeadline;
+  };
+  return CanDisconnectNode(node_id, start, end) && !std::ranges::all_of(events, is_complete_drain);
 }
 
 bool ClusterTimeline::IsFailingOver(RunTime start, RunTime end) const {

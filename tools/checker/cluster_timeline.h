@@ -34,7 +34,16 @@ class ClusterTimeline {
   // Return true if an event is in effect at some time of the interval, on any host or on `node_id`.
   bool HasFault(RunTime start, RunTime end) const;
   bool HasFault(NodeId node_id, RunTime start, RunTime end) const;
-  // Like the latter, but only for the events that can stop the node or take its lease, and for those that can
+  bool HasNodeFault(RunTime start, RunTime end) const;
+  // Returns the first time, from `time` on, at which no fault has been in effect for `margin`.
+  RunTime FindRecoveryTime(RunTime time, TimeDelta margin) const;
+  // Returns true if etcd certainly has no quorum during all of the interval.
+  bool IsMetadataDown(RunTime start, RunTime end) const;
+  // Returns true if events can have taken away the control hosts' quorum or most nodes.
+  bool IsOutage(RunTime time) const;
+  // Returns true if the node can lose, or be revoked with, what it has not committed. A drain alone cannot.
+  bool CanLoseNodeState(NodeId node_id, RunTime start, RunTime end) const;
+  // Like `HasFault`, but only for the events that can stop the node or take its lease, and for those that can
   // delay or drop its packets.
   bool CanStopNode(NodeId node_id, RunTime start, RunTime end) const;
   bool CanDelayPackets(NodeId node_id, RunTime start, RunTime end) const;
@@ -72,7 +81,6 @@ class ClusterTimeline {
   std::set<NodeId> FindNodes(EventFilter filter, RunTime start, RunTime end) const;
   std::set<NodeId> FindNodesOrOverloadedOnes(EventFilter filter, RunTime start, RunTime end) const;
   bool IsControlMajorityAbsent(RunTime time) const;
-  bool IsOutage(RunTime time) const;
   SlotUsage SumSlotUsage(RunTime time, const std::map<NodeId, const NodeSampleRecord*>& latest_samples) const;
 
   const RunHistory& history_;

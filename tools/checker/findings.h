@@ -111,6 +111,9 @@ struct RunFindings {
   PromiseFindings checksum;
   PromiseFindings liveness;
   PromiseFindings moderation;
+  PromiseFindings admission;
+  PromiseFindings api;
+  PromiseFindings webhooks;
 
   LatencyFindings forward_delay;
   LatencyFindings composite_delay;
@@ -146,6 +149,8 @@ struct RunFindings {
   int64_t refused_client_count = 0;  // For load, like the next two.
   int64_t shed_client_count = 0;
   DurationHistogram refusal_latency;
+  int64_t outage_refused_client_count = 0;   // Their joins were refused while etcd was down.
+  DurationHistogram admission_after_outage;  // From etcd's return to the admission of those clients.
   int64_t keyframe_request_count = 0;
   int64_t max_keyframe_requests_per_second = 0;
 
@@ -168,7 +173,7 @@ template <typename Findings>
 using NamedFindings = std::pair<std::string_view, Findings RunFindings::*>;
 
 // The keys of the report.
-inline constexpr std::array<NamedFindings<PromiseFindings>, 10> kPromiseKeys = {{
+inline constexpr std::array<NamedFindings<PromiseFindings>, 13> kPromiseKeys = {{
     {"recording", &RunFindings::recording},
     {"single_writer", &RunFindings::single_writer},
     {"order", &RunFindings::order},
@@ -179,6 +184,9 @@ inline constexpr std::array<NamedFindings<PromiseFindings>, 10> kPromiseKeys = {
     {"checksum", &RunFindings::checksum},
     {"liveness", &RunFindings::liveness},
     {"moderation", &RunFindings::moderation},
+    {"admission", &RunFindings::admission},
+    {"api", &RunFindings::api},
+    {"webhooks", &RunFindings::webhooks},
 }};
 inline constexpr std::array<NamedFindings<LatencyFindings>, 6> kLatencyKeys = {{
     {"forward_delay_ms", &RunFindings::forward_delay},

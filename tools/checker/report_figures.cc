@@ -38,9 +38,12 @@ void AddServedFigures(const Workload& workload, const RunFindings& findings, jso
   figures["served_share_by_group"] = std::move(by_group);
   figures["admitted_served_share"] = ToJson(findings.admitted_served);
   figures["admitted_served_share_by_group"] = std::move(admitted_by_group);
-  figures["admission"] = json::object{{"clients_refused", findings.refused_client_count},
-                                      {"refusal_ms", ronde::tools::ToJson(findings.refusal_latency)},
-                                      {"clients_shed", findings.shed_client_count}};
+  figures["admission"] =
+      json::object{{"clients_refused", findings.refused_client_count},
+                   {"refusal_ms", ronde::tools::ToJson(findings.refusal_latency)},
+                   {"clients_shed", findings.shed_client_count},
+                   {"clients_refused_in_outage", findings.outage_refused_client_count},
+                   {"after_outage_ms", ronde::tools::ToJson(findings.admission_after_outage)}};
   figures["demanded_seconds"] = findings.served.total;
   figures["unserved_seconds_by_cause"] = std::move(by_cause);
   figures["audio_served_share"] = ToJson(findings.audio_served);

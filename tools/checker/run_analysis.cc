@@ -1,7 +1,11 @@
 #include "tools/checker/run_analysis.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
+#include "tools/checker/call_log_checks.h"
+#include "tools/checker/call_log_text.h"
 #include "tools/checker/load_refusals.h"
 #include "tools/checker/measurements.h"
 #include "tools/checker/promise_checks.h"
@@ -40,6 +44,20 @@ void AnalyzeCall(const CallRecord& call, const RecordingHistory* recording, RunF
     CheckRecordedMeeting(call, *recording, findings.recording);
     CheckSingleWriter(*recording, findings.single_writer);
     CheckChecksums(*recording, findings.checksum);
+  }
+}
+
+void AnalyzeCallLogs(const RunHistory& history, const ClusterTimeline& cluster, RunFindings& findings) {
+  const Workload& workload = history.plan.workload;
+  for (const auto& [call_id, log] : CreateCallLogs(history, findings)) {
+    if (spdlog::should_log(spdlog::level::debug)) {
+      for (const std::string& line : FormatCallLog(log)) spdlog::debug("call_log call={} {}", call_id, line);
+    }
+    CheckAdmissions(log, cluster, findings);
+    if (workload.webhook_receiver) CheckWebhooks(log, cluster, workload.duration, findings.webhooks);
+    if (log.script == nullptr) continue;
+    CheckApiResponses(log, cluster, findings.api);
+    CheckScriptMedia(log, cluster, findings);
   }
 }
 
@@ -84,13 +102,15 @@ RunAnalysis AnalyzeRun(const RunHistory& history) {
   CheckBudget(history, findings.budget);
   CheckSharedEncode(history, findings.shared_encode);
   CheckLiveness(history, findings.liveness);
+  if (!plan.workload.scripts.empty() || plan.workload.webhook_receiver)
+    AnalyzeCallLogs(history, cluster, findings);
   CountFalseFailovers(history, cluster, findings);
 
   analysis.population = MeasurePopulation(history, findings);
   analysis.slots = MeasureSlots(plan, links, cluster, findings);
   analysis.resources = MeasureResources(history);
   // A run without video violates no promise, and must not pass for that reason.
-  if (analysis.population.peak_participant_count == 0) {
+  if (analysis.population.peak_participant_count == 0 && findings.admission.checked_count == 0) {
     analysis.run_errors.emplace_back("no client joined");
   } else if (findings.served.total > 0 && findings.checksum.checked_count == 0) {
     analysis.run_errors.emplace_back("no client received a video frame");

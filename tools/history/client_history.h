@@ -25,9 +25,17 @@ struct ConnectionRecord {
   ParticipantId participant_id{};
   std::string end_reason;            // For diagnostics, for example "websocket closed".
   bool is_refused_for_load = false;  // The refusal, at `end_time`, had a retry time.
+  // The others are absent for a room.
+  std::optional<RunTime> join_send_time;
+  bool is_resume = false;
+  std::optional<RunTime> admitted_time;  // The first `call` or `participants` arrived.
+  std::optional<RunTime> error_time;     // The first `error` arrived.
+  std::string error_message;             // Verbatim.
+  std::optional<RunTime> leave_time;     // The client sent `leave` on it.
 
   RONDE_SERIALIZE(attempt_time, joined_time, connected_time, end_time, node_id, participant_id, end_reason,
-                  is_refused_for_load)
+                  is_refused_for_load, join_send_time, is_resume, admitted_time, error_time, error_message,
+                  leave_time)
 };
 
 // One encoded frame of one layer. Appended when it is captured; the times are filled in later.

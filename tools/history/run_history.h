@@ -8,6 +8,7 @@
 #include "tools/history/client_history.h"
 #include "tools/history/generator_share.h"
 #include "tools/history/recording_history.h"
+#include "tools/history/script_history.h"
 #include "tools/history/simulation_history.h"
 #include "tools/history/usage_history.h"
 #include "tools/workload/run_plan.h"
@@ -92,6 +93,8 @@ struct RunHistory {
   std::vector<RecordingHistory> recordings;  // One per recorded call.
   std::vector<NodeEventRecord> node_events;
   std::vector<ModerationRecord> moderations;
+  std::vector<ScriptHistory> scripts;          // Indexed like `Workload::scripts`.
+  std::vector<WebhookRequestRecord> webhooks;  // In time order.
   // In time order, from time zero to the end of the run; at least one per second and answering node.
   std::vector<NodeSampleRecord> node_samples;
   std::vector<ResourceSampleRecord> resource_samples;  // In time order. Empty in a simulation.
@@ -106,7 +109,7 @@ struct RunHistory {
 
   // `clients`, `usage` and `share` are stored separately; see history_file.cc.
   RONDE_SERIALIZE(plan, mode, recordings, node_events, node_samples, resource_samples,
-                  is_load_generator_saturated, unix_start_time, run_errors, moderations)
+                  is_load_generator_saturated, unix_start_time, run_errors, moderations, scripts, webhooks)
 };
 
 }  // namespace ronde::tools

@@ -19,14 +19,19 @@ size_t ApiClient::SelectNode() {
   return node_index;
 }
 
-void ApiClient::SendRequest(const Request& request, const Callback& callback) {
+void ApiClient::SendAttempt(HttpRequest request, TimeDelta timeout,
+                            std::function<void(size_t node_index, Result<HttpResponse> response)> callback) {
   const size_t node_index = SelectNode();
-  network_.SendHttpRequest(
-      endpoints_.http_addresses[node_index],
-      {request.method, request.target, "Bearer " + endpoints_.keys.api_key, request.body},
-      request.attempt_timeout,
-      guard_.Bind([this, request, callback, node_index,
-                   send_time = scheduler_.GetNow()](Result<HttpResponse> response) {
+  request.authorization = "Bearer " + endpoints_.keys.api_key;
+  network_.SendHttpRequest(endpoints_.http_addresses[node_index], std::move(request), timeout,
+                           guard_.Bind(std::bind_front(std::move(callback), node_index)));
+}
+
+void ApiClient::SendRequest(const Request& request, const Callback& callback) {
+  SendAttempt(
+      {request.method, request.target, "", request.body}, request.attempt_timeout,
+      [this, request, callback, send_time = scheduler_.GetNow()](size_t node_index,
+                                                                 Result<HttpResponse> response) {
         if (response && response->status == 200) return callback(std::move(response->body));
         if (request.on_failed_attempt) request.on_failed_attempt(node_index, send_time);
         const Timestamp retry_time = scheduler_.GetNow() + kRetryDelay;
@@ -39,7 +44,7 @@ void ApiClient::SendRequest(const Request& request, const Callback& callback) {
                                       : response.GetError().message;
         callback(
             Error{ErrorCode::kUnavailable, fmt::format("{} {}: {}", request.method, request.target, cause)});
-      }));
+      });
 }
 
 }  // namespace ronde::tools

@@ -29,6 +29,9 @@ class ApiClient {
       : scheduler_(scheduler), network_(network), endpoints_(endpoints), sampler_(sampler) {}
 
   void SendRequest(const Request& request, const Callback& callback);
+  // Sends `request` once, with the API key.
+  void SendAttempt(HttpRequest request, TimeDelta timeout,
+                   std::function<void(size_t node_index, Result<HttpResponse> response)> callback);
 
  private:
   size_t SelectNode();

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <boost/json/serialize.hpp>
+
 namespace ronde::tools {
 namespace {
 
@@ -47,6 +49,7 @@ JoinMessage CreateJoinMessage(const ClientEnvironment& environment, ClientIndex 
   if (!resume_token.empty()) return join;
   join.token =
       CreateJoinToken(CreateJoinClaims(environment, client_index), environment.endpoints.keys.token_key);
+  join.other_fields = {{"client_id", client_index + 1}, {"join_number", generation}};
   join.allows_redirect =
       generation == 1 && GetPlacement(environment, client_index) == WorkloadPlacement::kRedirect;
   return join;
@@ -60,6 +63,20 @@ std::optional<HttpRequest> CreatePlacementLookup(const ClientEnvironment& enviro
   const PlannedCall& call = environment.plan.calls[environment.plan.clients[client_index].call_index];
   return HttpRequest{"POST", fmt::format("/v1/calls/{}/placement", call.call_id),
                      "Bearer " + environment.endpoints.keys.api_key};
+}
+
+void RecordJoinMessage(const JoinMessage& join, RunTime time, ConnectionRecord& record) {
+  record.join_send_time = time;
+  record.is_resume = !join.resume_token.empty();
+}
+
+void RecordNodeMessage(const boost::json::value& message, RunTime time, ConnectionRecord& record) {
+  const boost::json::value& type = message.at("type");
+  if (record.error_time) return;
+  if (!record.admitted_time && (type == "call" || type == "participants")) record.admitted_time = time;
+  if (type != "error") return;
+  record.error_time = time;
+  record.error_message = boost::json::serialize(message);
 }
 
 SlotsMessageRecord CreateSlotsRecord(const std::vector<SignallingConnection::Slot>& slots, RunTime time) {

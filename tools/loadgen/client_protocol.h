@@ -19,6 +19,10 @@ JoinMessage CreateJoinMessage(const ClientEnvironment& environment, ClientIndex 
 // Returns the request with which the application server finds the client's node, if it does.
 std::optional<HttpRequest> CreatePlacementLookup(const ClientEnvironment& environment,
                                                  ClientIndex client_index);
+void RecordJoinMessage(const JoinMessage& join, RunTime time, ConnectionRecord& record);
+// Records the admission and the first error.
+void RecordNodeMessage(const boost::json::value& message, RunTime time, ConnectionRecord& record);
+
 SlotsMessageRecord CreateSlotsRecord(const std::vector<SignallingConnection::Slot>& slots, RunTime time);
 
 }  // namespace ronde::tools

@@ -33,6 +33,7 @@ ClientSession::ClientSession(Client client, std::unique_ptr<EmulatedWebSocket> w
   if (join.is_handover) handover_.emplace();
   join.sdp = offer_.GetSdp();
   join.sources = client_.media.GetSourceDeclarations();
+  RecordJoinMessage(join, client.environment.clock.GetNow(), GetRecord());
   signalling_.emplace(std::move(web_socket), join, CreateSignallingCallbacks());
   liveness_timer_.StartAfter(join_timeout);
 }
@@ -53,6 +54,7 @@ void ClientSession::Leave() {
   liveness_timer_.Stop();
   failure_timer_.Stop();
   if (GetRecord().end_reason.empty()) GetRecord().end_reason = "left";
+  GetRecord().leave_time = client_.environment.clock.GetNow();
   CloseMedia();
   signalling_->Leave();
 }
@@ -116,7 +118,11 @@ void ClientSession::UpdatePacingRate() {
 }
 
 SignallingConnection::Callbacks ClientSession::CreateSignallingCallbacks() {
-  return {.on_resume_token =
+  return {.on_message =
+              [this](const boost::json::value& message) {
+                RecordNodeMessage(message, client_.environment.clock.GetNow(), GetRecord());
+              },
+          .on_resume_token =
               [this](const std::string& token, const std::vector<SocketAddress>& standbys) {
                 if (failure_ && !connection_) return;
                 first_standby_ = standbys.empty() ? std::nullopt : std::optional(standbys.front());

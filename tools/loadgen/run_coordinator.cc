@@ -9,6 +9,9 @@ constexpr TimeDelta kProcessSampleInterval = 500ms;
 constexpr TimeDelta kProgressInterval = 5s;
 // For the last samples and the clients' `leave` messages.
 constexpr TimeDelta kFinalDelay = 500ms;
+// After the end of the run. A recording waits 125 s for lost participants, and a delivery is retried after up
+// to 60 s.
+constexpr TimeDelta kWebhookTimeout = 200s;
 
 }  // namespace
 
@@ -43,14 +46,24 @@ RunCoordinator::RunCoordinator(Scheduler& scheduler, ClientNetwork& network, Tim
     recordings_by_call_.try_emplace(recording.call_index, scheduler, clock_, api_client_, history.plan,
                                     recording, history.HasMedia(history.plan.calls[recording.call_index]));
   }
+  const Workload& workload = history.plan.workload;
+  history.scripts.resize(history.share.index == 0 ? workload.scripts.size() : 0);
+  for (size_t index = 0; index < history.scripts.size(); ++index) {
+    script_runners_.emplace_back(scheduler, network, clock_, endpoints, api_client_, workload.scripts[index],
+                                 workload.duration, history.scripts[index]);
+  }
+  if (workload.webhook_receiver) webhook_receiver_.emplace(clock_, history);
   if (on_progress_) progress_timer_.StartPeriodic(kProgressInterval);
 }
 
 bool RunCoordinator::IsFinished() const {
-  return clock_.GetNow() >= history_.plan.workload.duration + kFinalDelay &&
-         moderation_client_.IsFinished() && std::ranges::all_of(recordings_by_call_, [](const auto& entry) {
-           return entry.second.IsFinished();
-         });
+  const TimeDelta time_since_end = clock_.GetNow() - history_.plan.workload.duration;
+  const bool awaits_webhooks =
+      webhook_receiver_ && !webhook_receiver_->IsSettled() && time_since_end < kWebhookTimeout;
+  return time_since_end >= kFinalDelay && !awaits_webhooks &&
+         std::ranges::all_of(script_runners_, &ScriptRunner::IsFinished) && moderation_client_.IsFinished() &&
+         std::ranges::all_of(recordings_by_call_,
+                             [](const auto& entry) { return entry.second.IsFinished(); });
 }
 
 void RunCoordinator::HandleMediaStart(uint32_t call_index) {

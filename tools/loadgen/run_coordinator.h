@@ -5,6 +5,8 @@
 #include "tools/loadgen/moderation_client.h"
 #include "tools/loadgen/node_event_runner.h"
 #include "tools/loadgen/recording_client.h"
+#include "tools/loadgen/script_runner.h"
+#include "tools/loadgen/webhook_receiver.h"
 
 namespace ronde::tools {
 
@@ -17,8 +19,8 @@ struct RunProgress {
 };
 using ProgressCallback = std::function<void(const RunProgress&)>;
 
-// Everything in a run except its clients: node actions, moderation, recordings, and samples of the nodes. It
-// writes all of the history except `clients` and `is_load_generator_saturated`.
+// Everything in a run except its clients: node actions, moderation, recordings, scripts, webhooks, and
+// samples of the nodes. It writes all of the history except `clients` and `is_load_generator_saturated`.
 class RunCoordinator {
  public:
   // The references must outlive this object. `on_progress`, if set, is called every 5 s.
@@ -30,6 +32,8 @@ class RunCoordinator {
 
   // True once the clients have left and the recordings were read back. Every step has a deadline.
   bool IsFinished() const;
+  // Null unless the workload has one. The caller serves it at the nodes' webhook URL.
+  WebhookReceiver* FindWebhookReceiver() { return webhook_receiver_ ? &*webhook_receiver_ : nullptr; }
 
   // For a simulation that starts a call's media before a fault. The first needs a ClusterDriver.
   std::vector<NodeId> PreviewTargets(uint32_t event_index) {
@@ -48,6 +52,8 @@ class RunCoordinator {
   ApiClient api_client_;
   ModerationClient moderation_client_;
   std::map<uint32_t, RecordingClient> recordings_by_call_;
+  std::deque<ScriptRunner> script_runners_;
+  std::optional<WebhookReceiver> webhook_receiver_;
   std::optional<NodeEventRunner> event_runner_;
   const ProgressCallback on_progress_;
   std::optional<Timer> process_timer_;

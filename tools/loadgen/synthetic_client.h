@@ -29,6 +29,11 @@ class SyntheticClient {
 
   // Ends the client's activity. Its `leave` message takes the uplink's delay, so destroy it later.
   void Leave();
+  // Returns nothing without a resume token. The result has no `node_id`.
+  std::optional<ClientHandover> FindSession() const {
+    if (resume_token_.empty()) return std::nullopt;
+    return ClientHandover{.resume_token = resume_token_, .generation = generation_};
+  }
 
  private:
   void ApplyEvents();

@@ -65,6 +65,7 @@ void SignallingClient::Leave() {
   ConnectionRecord& record = history_.connections.back();
   if (!record.end_time) record.end_time = environment_.clock.GetNow();
   if (record.end_reason.empty()) record.end_reason = "left";
+  record.leave_time = environment_.clock.GetNow();
   for (SignallingConnection* connection : {connection_.get(), previous_connection_.get()}) {
     if (connection != nullptr) connection->Leave();
   }
@@ -97,6 +98,7 @@ void SignallingClient::SendJoin(std::unique_ptr<EmulatedWebSocket> web_socket) {
   join.sources = media.GetSourceDeclarations();
   join.sdp = ClientOffer(environment_.scheduler, environment_.dtls_context, media.GetTracks()).GetSdp();
   ReplaceUfrags(join.sdp, PacketlessIdentity{client_index_, generation_}.FormatUfrag());
+  RecordJoinMessage(join, environment_.clock.GetNow(), history_.connections.back());
   connection_ = std::make_unique<SignallingConnection>(std::move(web_socket), join, CreateCallbacks());
   state_ = State::kJoining;
   was_silent_while_joining_ = false;
@@ -105,6 +107,10 @@ void SignallingClient::SendJoin(std::unique_ptr<EmulatedWebSocket> web_socket) {
 
 SignallingConnection::Callbacks SignallingClient::CreateCallbacks() {
   return {
+      .on_message =
+          [this](const boost::json::value& message) {
+            RecordNodeMessage(message, environment_.clock.GetNow(), history_.connections.back());
+          },
       .on_resume_token =
           [this](const std::string& token, const std::vector<SocketAddress>& standbys) {
             resume_token_ = token;

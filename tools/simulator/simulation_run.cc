@@ -6,6 +6,7 @@
 
 #include <deque>
 
+#include "base/io/webhook_transport.h"
 #include "tools/simulator/fault_sampler.h"
 #include "tools/simulator/hosted_clients.h"
 #include "tools/simulator/load_model.h"
@@ -23,6 +24,28 @@ constexpr size_t kMinClientsPerHost = 16;
 constexpr size_t kMaxClientHostCount = 64;
 constexpr size_t kNodesPerExtraClientHost = 4;
 constexpr TimeDelta kStepDuration = 100ms;
+constexpr uint16_t kWebhookPort = 8080;
+
+class HttpWebhookTransport final : public WebhookTransport {
+ public:
+  // The references must outlive this object.
+  HttpWebhookTransport(ClientNetwork& network, const SocketAddress& address)
+      : network_(network), address_(address) {}
+
+  void PostJson(std::string body, std::string, std::function<void(Status)> callback) override {
+    network_.SendHttpRequest(
+        address_, {"POST", "/", "", std::move(body)}, 10s,
+        [callback = std::move(callback)](const Result<HttpResponse>& response) {
+          if (!response) return callback(response.GetError());
+          if (response->status == 200) return callback(kOk);
+          callback(Error{ErrorCode::kUnavailable, fmt::format("status={}", response->status)});
+        });
+  }
+
+ private:
+  ClientNetwork& network_;
+  const SocketAddress& address_;
+};
 
 class RunTimeFormatter : public spdlog::custom_flag_formatter {
  public:
@@ -67,7 +90,14 @@ Status RunPlanInWorld(RunHistory& history, const SimulationOptions& options,
       history.clients.size() >= kMinShardedClientCount || workload.cluster.node_count >= kMinShardedNodeCount;
   simulation::SimulatedWorld world(workload.seed,
                                    is_sharded ? std::optional(options.thread_count) : std::nullopt);
-  SimulatedCluster cluster(world, workload.cluster, &sample);
+  // The nodes know the receiver's address only once its host exists, which is before their first event.
+  SocketAddress webhook_address;
+  std::map<simulation::SimulatedHost*, HttpWebhookTransport> webhook_transports;
+  const auto create_webhook_transport = [&](simulation::SimulatedHost& node_host) -> WebhookTransport* {
+    if (!workload.webhook_receiver) return nullptr;
+    return &webhook_transports.try_emplace(&node_host, node_host, webhook_address).first->second;
+  };
+  SimulatedCluster cluster(world, workload.cluster, &sample, create_webhook_transport);
   if (const Status status = cluster.WaitUntilReady(); !status) return status;
 
   if (const Status status = StoreRecordings(world, cluster, workload.cluster); !status) return status;
@@ -86,6 +116,11 @@ Status RunPlanInWorld(RunHistory& history, const SimulationOptions& options,
   const RunClock clock(host, world.GetNow());
   const Registration logging = LogWithRunTime(clock);
   RunCoordinator coordinator(host, host, world.GetNow(), cluster, history, on_progress);
+  Registration webhook_service;
+  if (WebhookReceiver* receiver = coordinator.FindWebhookReceiver()) {
+    webhook_address = host.GetAddress(kWebhookPort);
+    webhook_service = host.ServeHttp(kWebhookPort, *receiver);
+  }
   FaultSampler fault_sampler(host, cluster, coordinator, sample, history,
 
                              [&](ClientIndex index) { clients[index % host_count].StartMedia(index); });

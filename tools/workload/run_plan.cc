@@ -263,6 +263,7 @@ void ApplyModeration(const PlannedEvent& event, RunPlan& plan) {
 }  // namespace
 
 std::string RunPlan::GetIdentity(ClientIndex client_index) const {
+  if (!identities.empty()) return identities[client_index];
   return fmt::format("{}-{}", GetName(clients[client_index].kind), client_index);
 }
 

@@ -84,6 +84,8 @@ struct RunPlan {
 
   // What the senders replay in a run with real pixels, or else null. Not part of a history.
   std::shared_ptr<const Footage> footage;
+  // If not empty, replaces the generated identities. Not part of a history.
+  std::vector<std::string> identities;
 
   RONDE_SERIALIZE(workload, calls, clients, events)
 };

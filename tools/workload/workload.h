@@ -9,6 +9,7 @@
 
 #include "media/model/rendition.h"
 #include "media/policy/placement_strategy.h"
+#include "tools/workload/call_script.h"
 #include "tools/workload/client_profile.h"
 
 namespace ronde::tools {
@@ -257,9 +258,11 @@ struct Workload {
   std::vector<WorkloadEvent> events;  // In file order.
   std::vector<FigureExpectation> expectations;
   std::optional<double> media_share;  // The default of `simulate --media-share`.
+  std::vector<CallScript> scripts;
+  std::optional<WebhookReceiverConfig> webhook_receiver;  // Absent: the nodes send no webhooks.
 
   RONDE_SERIALIZE(name, seed, duration, warmup, recovery_deadline, has_overlapping_faults, cluster, groups,
-                  events, expectations, media_share)
+                  events, expectations, media_share, scripts, webhook_receiver)
 };
 
 }  // namespace ronde::tools

@@ -432,6 +432,14 @@ Result<Workload> ParseWorkload(std::string_view text, std::string_view file_name
   for (TomlReader& table : root->ReadTables("calls"))
     workload.groups.push_back(ReadCallGroup(table, workload));
   for (TomlReader& table : root->ReadTables("events")) workload.events.push_back(ReadEvent(table, workload));
+  for (TomlReader& table : root->ReadTables("scripts")) {
+    CallScript script = ReadCallScript(table, workload.duration);
+    if (std::ranges::count(workload.scripts, script.call_id, &CallScript::call_id) > 0)
+      table.ReportError("call_id", fmt::format("another script has {:?}", script.call_id));
+    workload.scripts.push_back(std::move(script));
+  }
+  if (root->HasKey("webhooks"))
+    workload.webhook_receiver = ReadWebhookReceiver(root->ReadTable("webhooks"), workload.duration);
   for (TomlReader& table : root->ReadTables("expect")) {
     workload.expectations.push_back(ReadExpectation(table, workload));
   }

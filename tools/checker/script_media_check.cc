@@ -1,0 +1,174 @@
+// The video that a script's clients received and that its recordings show, against its API requests.
+
+#include "tools/checker/call_log_checks.h"
+#include "tools/checker/thresholds.h"
+
+namespace ronde::tools {
+namespace {
+
+// From docs/integrate/recording.md: a meeting ends this long after its last leave.
+constexpr TimeDelta kRejoinTimeout = 10s;
+// For a leave to cross the client's link and be committed, without a fault.
+constexpr TimeDelta kLeaveDelay = 1s;
+// A frame that was captured this long before a mute's end can reach its node after it.
+constexpr TimeDelta kMaxUplinkDelay = 1s;
+
+// `receiver` has a frame of the camera of `participant_id`.
+void CheckFrameAllowed(const CallLog& log, std::string_view receiver, ParticipantId participant_id,
+                       RunTime capture_time, RunTime exit_time, PromiseFindings& findings) {
+  const LoggedSession* sender = log.FindSession(participant_id);
+  const auto require = [&](bool holds, std::string_view problem) {
+    findings.CheckFact(holds, capture_time, [&] {
+      return fmt::format("call={}: {} has a frame of participant_id={} {}", log.call_id, receiver,
+                         ToInteger(participant_id), problem);
+    });
+  };
+  require(sender != nullptr, "that is no member of the call");
+  if (sender == nullptr) return;
+  const LoggedIdentity& identity = log.GetIdentity(sender->identity);
+  require(identity.is_camera_muted.IsPossible(false, capture_time, exit_time),
+          "that was captured during a mute");
+  require(identity.is_removed.IsPossible(false, capture_time, exit_time) &&
+              log.is_ended.IsPossible(false, capture_time, exit_time) &&
+              capture_time <= log.FindExpulsionTime(*sender),
+          "that was captured after a removal or an end");
+}
+
+void CheckViewer(const CallLog& log, const ScriptClientRecord& client, PromiseFindings& findings) {
+  const ClientHistory& history = client.history;
+  for (const ReceivedFrameRecord& frame : history.received_frames) {
+    CheckFrameAllowed(log, client.identity, history.streams[frame.stream_index].source.participant_id,
+                      frame.capture_time, frame.exit_time, findings);
+    const LoggedSession& viewer =
+        *log.FindSession(history.connections[frame.connection_index].participant_id);
+    findings.CheckFact(frame.capture_time <= log.FindExpulsionTime(viewer) &&
+                           log.GetIdentity(client.identity)
+                               .is_removed.IsPossible(false, frame.capture_time, frame.exit_time),
+                       frame.capture_time, [&] {
+                         return log.DescribeSession(viewer) +
+                                " received a frame that was captured after its removal or the end";
+                       });
+  }
+}
+
+// Returns the start of the first meeting after `time` that certainly is another one: all earlier sessions had
+// left, and nobody joined for the timeout, without a fault.
+RunTime FindNextMeetingTime(const CallLog& log, const ClusterTimeline& cluster, RunTime time) {
+  RunTime empty_time = RunTime::min();
+  for (const LoggedConnection& connection : log.connections) {
+    if (empty_time >= time && connection.send_time - kRejoinTimeout - kLeaveDelay > empty_time &&
+        !cluster.HasFault(empty_time - kResumeDeadline, connection.send_time))
+      return connection.send_time;
+    const LoggedSession* session = log.FindSession(connection.participant_id);
+    const auto is_leave = [&](const LoggedConnection* other) { return IsLeaveReliable(*other, cluster); };
+    if (session == nullptr || std::ranges::none_of(session->connections, is_leave)) return RunTime::max();
+    empty_time = std::max(empty_time, *session->leave_time);
+  }
+  return RunTime::max();
+}
+
+class RecordingCheck {
+ public:
+  RecordingCheck(const CallLog& log, const ClusterTimeline& cluster, const ScriptRecordingRecord& record,
+                 RunFindings& findings)
+      : log_(log),
+        cluster_(cluster),
+        record_(record),
+        recording_(log.recordings.at(record.recording_id)),
+        findings_(findings) {}
+
+  void CheckTiles() {
+    RunTime first_time = RunTime::max();
+    RunTime last_time = RunTime::min();
+    for (const auto& [participant_id, times] : record_.tile_times) {
+      for (const RunTime time : times)
+        CheckFrameAllowed(log_, "recording=" + record_.recording_id, participant_id, time,
+                          time + kMaxUplinkDelay, findings_.moderation);
+      first_time = std::min(first_time, *times.begin());
+      last_time = std::max(last_time, *times.rbegin());
+    }
+    if (record_.tile_times.empty()) return;
+    Require(last_time <= recording_.is_stop_requested.FindConfirmedSet(RunTime::min()), last_time,
+            "has a frame from after its stop");
+    Require(last_time <= log_.is_ended.FindConfirmedSet(recording_.start_confirm_time), last_time,
+            "has a frame from after the call's end");
+    Require(last_time < FindNextMeetingTime(log_, cluster_, first_time), last_time, "covers two meetings");
+  }
+
+  // While nothing can have stopped it and no fault lasts, it shows each camera.
+  void CheckCoverage() {
+    if (recording_.start_confirm_time == RunTime::max()) return;
+    for (const LoggedConnection& connection : log_.connections) {
+      if (!connection.admitted_time || !connection.record->connected_time) continue;
+      const RunTime start = std::max(
+          {*connection.admitted_time, *connection.record->connected_time, recording_.start_confirm_time});
+      const RunTime end = start + kStartupAllowance + kInFlightAllowance;
+      const LoggedSession& session = *log_.FindSession(connection.participant_id);
+      if (connection.end_time < end || !IsOwnMeeting(session) ||
+          recording_.is_stop_requested.IsPossible(true, 0s, end) ||
+          log_.is_ended.IsPossible(true, recording_.start_send_time, end) ||
+          log_.CanBeExpelled(session, end) || log_.CanBeReplaced(session, end) ||
+          log_.GetIdentity(session.identity).is_camera_muted.IsPossible(true, start, end) ||
+          cluster_.HasFault(start - kAnswerDeadline, end + kResumeDeadline) ||
+          cluster_.IsBudgetExhausted(SlotRequestClass::kComposite, start, end))
+        continue;
+      const auto times = record_.tile_times.find(session.participant_id);
+      Require(times != record_.tile_times.end() &&
+                  times->second.lower_bound(start) != times->second.upper_bound(end),
+              start, "lacks the camera of " + session.identity);
+    }
+  }
+
+ private:
+  void Require(bool holds, RunTime time, std::string_view problem) {
+    findings_.recording.CheckFact(holds, time, [&] {
+      return fmt::format("call={} recording={} {}", log_.call_id, record_.recording_id, problem);
+    });
+  }
+
+  // True if the call cannot have become empty between the recording's start and the admission of `session`.
+  bool IsOwnMeeting(const LoggedSession& session) const {
+    const auto is_present_throughout = [&](const LoggedConnection& other) {
+      if (!other.admitted_time || *other.admitted_time > recording_.start_send_time ||
+          other.end_time < *session.admitted_time + kLeaveDelay)
+        return false;
+      const LoggedSession& other_session = *log_.FindSession(other.participant_id);
+      return !log_.CanBeExpelled(other_session, *session.admitted_time) &&
+             !log_.CanBeReplaced(other_session, *session.admitted_time);
+    };
+    const bool is_first_session = log_.connections.front().participant_id == session.participant_id;
+    return *session.admitted_time <= recording_.start_send_time || is_first_session ||
+           std::ranges::any_of(log_.connections, is_present_throughout);
+  }
+
+  const CallLog& log_;
+  const ClusterTimeline& cluster_;
+  const ScriptRecordingRecord& record_;
+  const LoggedRecording& recording_;
+  RunFindings& findings_;
+};
+
+}  // namespace
+
+void CheckScriptMedia(const CallLog& log, const ClusterTimeline& cluster, RunFindings& findings) {
+  const ScriptHistory& script = *log.script;
+  for (const ScriptClientRecord& client : script.clients) CheckViewer(log, client, findings.moderation);
+  findings.recording.CheckFact(script.error.empty(), 0s,
+                               [&] { return fmt::format("call={}: {}", log.call_id, script.error); });
+  if (!script.error.empty()) return;
+  for (const auto& entry : log.recordings) {
+    findings.recording.CheckFact(
+        std::ranges::count(script.recordings, entry.first, &ScriptRecordingRecord::recording_id) == 1,
+        entry.second.start_send_time, [&] {
+          return fmt::format("call={} recording={} is not listed once after the run", log.call_id,
+                             entry.first);
+        });
+  }
+  for (const ScriptRecordingRecord& record : script.recordings) {
+    RecordingCheck check(log, cluster, record, findings);
+    check.CheckTiles();
+    check.CheckCoverage();
+  }
+}
+
+}  // namespace ronde::tools

@@ -1,0 +1,63 @@
+#pragma once
+
+// What a scripted call's clients and API requests got, and what the webhook receiver got.
+
+#include <map>
+#include <set>
+
+#include "tools/history/client_history.h"
+
+namespace ronde::tools {
+
+// One attempt.
+struct ApiRequestRecord {
+  ScriptAction action{};
+  std::string subject;  // The identity or the recording ID in the request's path.
+  NodeId node_id{};
+  RunTime send_time{};
+  RunTime end_time{};
+  int status = 0;  // Zero without a response.
+  std::string body;
+
+  RONDE_SERIALIZE(action, subject, node_id, send_time, end_time, status, body)
+};
+
+struct ScriptClientRecord {
+  std::string identity;
+  // For a client that starts with a resume token: the participant that got it.
+  std::optional<ParticipantId> resumed_participant_id;
+  ClientHistory history;
+
+  RONDE_SERIALIZE(identity, resumed_participant_id, history)
+};
+
+// A recording of the call, as it was read after the run.
+struct ScriptRecordingRecord {
+  std::string recording_id;
+  std::string stop_reason;
+  bool has_gaps = false;
+  // The capture times of each participant's camera frames that the recording shows.
+  std::map<ParticipantId, std::set<RunTime>> tile_times;
+
+  RONDE_SERIALIZE(recording_id, stop_reason, has_gaps, tile_times)
+};
+
+struct ScriptHistory {
+  // One per `join` and `resume` step. A step that had no effect leaves its client without connections.
+  std::vector<ScriptClientRecord> clients;
+  std::vector<ApiRequestRecord> requests;  // By end time.
+  std::vector<ScriptRecordingRecord> recordings;
+  std::string error;  // Why `recordings` is incomplete.
+
+  RONDE_SERIALIZE(clients, requests, recordings, error)
+};
+
+// A request that the receiver processed, whether or not it acknowledged it.
+struct WebhookRequestRecord {
+  RunTime time{};
+  std::string body;
+
+  RONDE_SERIALIZE(time, body)
+};
+
+}  // namespace ronde::tools
