@@ -61,8 +61,13 @@ RunTime FindNextMeetingTime(const CallLog& log, const ClusterTimeline& cluster, 
       return connection.send_time;
     const LoggedSession* session = log.FindSession(connection.participant_id);
     const auto is_leave = [&](const LoggedConnection* other) { return IsLeaveReliable(*other, cluster); };
-    if (session == nullptr || std::ranges::none_of(session->connections, is_leave)) return RunTime::max();
-    empty_time = std::max(empty_time, *session->leave_time);
+    // A join without an answer may have a session that the client does not know.
+    if (session == nullptr) return RunTime::max();
+    RunTime end_time = log.FindExpulsionTime(*session);
+    if (std::ranges::any_of(session->connections, is_leave))
+      end_time = std::min(end_time, *session->leave_time);
+    if (end_time == RunTime::max()) return RunTime::max();
+    empty_time = std::max(empty_time, end_time);
   }
   return RunTime::max();
 }

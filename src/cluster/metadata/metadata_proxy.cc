@@ -46,7 +46,13 @@ MetadataProxy::MetadataProxy(Scheduler& scheduler, BatchMetadataStore& store, Co
 
 bool MetadataProxy::IsReadOnlyInCache(const MetadataTransaction& transaction) {
   const MetadataCache& cache = cache_.GetCache();
-  return cache.IsLoaded() && (transaction.writes.empty() || !cache.CheckConditions(transaction.conditions));
+  if (!cache.IsLoaded() || transaction.writes.empty()) return cache.IsLoaded();
+  // A write that follows its sender's previous one closely would otherwise wait for the watch and a barrier.
+  const auto is_ahead = [&](const MetadataCondition& condition) {
+    return condition.revision > cache.GetRevision();
+  };
+  return std::ranges::none_of(transaction.conditions, is_ahead) &&
+         !cache.CheckConditions(transaction.conditions);
 }
 
 void MetadataProxy::ExecuteTransaction(MetadataTransaction transaction, MetadataStore::Callback callback) {

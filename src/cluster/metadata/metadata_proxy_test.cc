@@ -237,6 +237,18 @@ TEST_F(MetadataProxyTest, ReadFailsInsteadOfUsingStaleCache) {
   EXPECT_FALSE(ExecuteAndWait(nodes_[0].client, {.reads = {{"key"}}}));
 }
 
+TEST_F(MetadataProxyTest, SuccessiveWritesOfOneKeyDoNotWaitForCache) {
+  StartCluster(1, 1);
+  service_.SetWatchesStalled(proxies_[0].host, true);
+  Revision revision = 0;
+  for (int count = 0; count < 3; ++count) {
+    const Result<MetadataResponse> response =
+        ExecuteAndWait(proxies_[0].proxy, {.conditions = {{"key", revision}}, .writes = {{"key", "value"}}});
+    ASSERT_TRUE(response && response->conditions_held);
+    revision = response->revision;
+  }
+}
+
 TEST_F(MetadataProxyTest, IdleProxyStaysCurrentWithOneBarrierPerSecond) {
   StartCluster(1, 1);
   proxies_[0].proxy.SetIdle(true);
