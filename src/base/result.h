@@ -33,11 +33,13 @@ std::string_view GetName(ErrorCode code);
 struct Error {
   ErrorCode code = ErrorCode::kInternal;
   std::string message;
-  // Positive if the operation was refused for load, had no effect, and should not be repeated any sooner.
+  // Positive if the operation was refused, and should not be repeated any sooner.
   TimeDelta retry_after{};
+  // A stable snake_case name that refines `code`. Empty for most errors.
+  std::string cause;
 
   int64_t GetRetrySeconds() const { return std::chrono::ceil<std::chrono::seconds>(retry_after).count(); }
-  RONDE_SERIALIZE(code, message, retry_after)
+  RONDE_SERIALIZE(code, message, retry_after, cause)
 };
 
 // A value or the error that prevented it. Accessing the absent alternative aborts.

@@ -52,6 +52,7 @@ json::object ConvertSource(const CallOverview::Source& source) {
 json::object ConvertError(const Error& error) {
   json::object fields = {{"code", GetName(error.code)}, {"message", error.message}};
   if (error.retry_after > 0us) fields["retry_after_ms"] = error.retry_after / 1ms;
+  if (!error.cause.empty()) fields["cause"] = error.cause;
   return fields;
 }
 

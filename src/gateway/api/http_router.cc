@@ -104,7 +104,8 @@ HttpResponse MakeJsonResponse(const boost::json::value& value, int status) {
 }
 
 HttpResponse MakeErrorResponse(const Error& error) {
-  const boost::json::object description = {{"code", GetName(error.code)}, {"message", error.message}};
+  boost::json::object description = {{"code", GetName(error.code)}, {"message", error.message}};
+  if (!error.cause.empty()) description["cause"] = error.cause;
   HttpResponse response =
       MakeJsonResponse(boost::json::object{{"error", description}}, GetHttpStatus(error.code));
   if (error.retry_after > 0us)
