@@ -15,6 +15,7 @@ const DISPLAYED_EVENTS: (keyof RoomEvents)[] = [
   "trackPublished",
   "trackUnpublished",
   "localTrackChanged",
+  "localTrackErrorChanged",
   "serverMuteChanged",
   "activeSpeakerChanged",
   "recordingChanged",

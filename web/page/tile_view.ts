@@ -132,12 +132,14 @@ export class TileView {
     const local = this.room.localParticipant;
     const isMuted = !local.isMicrophoneEnabled;
     const isAlone = this.room.participantCount === 1;
+    const status = local.isScreenShareEnabled ? "Sharing your screen" : isAlone ? "Waiting for others" : "";
+    const [errorKind] = this.room.localTrackErrors.keys();
     return {
       key: "local",
       name: this.localName,
       caption: "You",
       track: local.isCameraEnabled ? local.camera : undefined,
-      notice: local.isScreenShareEnabled ? "Sharing your screen" : isAlone ? "Waiting for others" : "",
+      notice: errorKind ? `Rooms and recordings cannot show your ${errorKind}` : status,
       isLocal: true,
       isMuted,
       isSpeaking: local === this.room.activeSpeaker && !isMuted,

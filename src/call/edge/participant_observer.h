@@ -57,6 +57,8 @@ class ParticipantObserver {
   virtual void HandleLateTiles(std::span<const SourceId> /*sources*/) {}
   // The client may stop sending the layers that are not active.
   virtual void HandleActiveLayers(SourceKind /*kind*/, const std::vector<bool>& /*active_layers*/) {}
+  // The client's own video cannot be decoded, or, with an empty `cause`, can again.
+  virtual void HandleSourceError(SourceKind /*kind*/, std::string_view /*cause*/) {}
 };
 
 }  // namespace ronde

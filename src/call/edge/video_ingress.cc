@@ -47,6 +47,10 @@ constexpr TimeDelta kConsentCheckTimeout = 6500ms;
 constexpr TimeDelta kMicrophoneTimeout = 800ms;
 // A lost slide shows only in the sender's next report, which follows within this time.
 constexpr TimeDelta kLossDetectionTime = 1500ms;
+// A sender that sends packets but no keyframe for this long after a request cannot be shown to new viewers.
+constexpr TimeDelta kKeyframeTimeout = 3s;
+// A decoder repeats its error twice a second.
+constexpr TimeDelta kDecodeErrorTimeout = 2s;
 
 }  // namespace
 
@@ -66,7 +70,9 @@ VideoIngress::VideoIngress(const EdgeContext& context, VideoSource source, Media
                    [this] {
                      UpdateLayerStates();
                      ReplayStaticPictures();
+                     UpdateSourceStates();
                    }),
+      error_timer_(context.scheduler, [this] { observer_.HandleSourceError(source_.id.kind, ""); }),
       liveness_timer_(context.scheduler, [this] { DetectSilentSender(); }) {
   if (source_.id.kind == SourceKind::kScreen) screen_meter_ = std::make_unique<ScreenRateMeter>();
   for (int index = 0; index < std::ssize(layers_); ++index) {
@@ -74,14 +80,15 @@ VideoIngress::VideoIngress(const EdgeContext& context, VideoSource source, Media
     if (source_.id.kind == SourceKind::kScreen)
       layers_[index].static_picture = std::make_unique<StaticPictureCache>();
     const StreamLocation location = source_.GetLayerLocation(index);
-    layers_[index].publication =
-        context.router.Publish(location.stream_id, location.epoch,
-                               {.on_keyframe_request = [this, index] { RequestKeyframe(index); },
-                                .on_demand_changed =
-                                    [this, index](bool has_subscribers) {
-                                      layers_[index].demand_end_time = context_.scheduler.GetNow();
-                                      if (has_subscribers && !layers_[index].is_active) UpdateLayerStates();
-                                    }});
+    layers_[index].publication = context.router.Publish(
+        location.stream_id, location.epoch,
+        {.on_keyframe_request = [this, index] { RequestKeyframe(index); },
+         .on_demand_changed =
+             [this, index](bool has_subscribers) {
+               layers_[index].demand_end_time = context_.scheduler.GetNow();
+               if (has_subscribers && !layers_[index].is_active) UpdateLayerStates();
+             },
+         .on_decode_error = [this](const std::string& cause) { HandleDecodeError(cause); }});
   }
   ApplyTemporalLayerCounts();
 }
@@ -150,6 +157,7 @@ void VideoIngress::HandleFrame(int layer_index, const std::shared_ptr<Frame>& fr
     first_frame_time_ = context_.scheduler.GetNow();
     if (source_.id.kind == SourceKind::kScreen) first_request_time_ = first_frame_time_;
   }
+  layers_[GetEncodingIndex(layer_index)].packet_time = arrival_time;
   started_layers_ |= 1 << layer_index | frame->incoming_keyframe_layers;
   // A lower spatial layer substitutes for one that the sender does not deliver.
   if (!has_spatial_layers_ || frame->spatial_layer >= layer_index) {
@@ -217,10 +225,28 @@ void VideoIngress::SetPublished(bool is_published) {
 }
 
 void VideoIngress::UpdateSourceStates() {
-  for (Layer& layer : layers_) {
-    const SourceState state{withdrawn_position_, context_.scheduler.GetNow() < layer.stall_end_time};
+  for (int index = 0; index < std::ssize(layers_); ++index) {
+    Layer& layer = layers_[index];
+    const SourceState state{.withdrawn_position = withdrawn_position_,
+                            .is_sender_silent = context_.scheduler.GetNow() < layer.stall_end_time,
+                            .lacks_keyframe = LacksKeyframe(index)};
     if (std::exchange(layer.source_state, state) != state) layer.publication->SetSourceState(state);
   }
+}
+
+// A static screen may send its only keyframe once, so packets that never formed a frame do not expire.
+bool VideoIngress::LacksKeyframe(int layer_index) const {
+  const Layer& layer = layers_[GetEncodingIndex(layer_index)];
+  if (!layer.unanswered_request_time || !layer.packet_time) return false;
+  const Timestamp now = context_.scheduler.GetNow();
+  if (!first_frame_time_) return now - *layer.unanswered_request_time >= kKeyframeTimeout;
+  return *layer.packet_time - *layer.unanswered_request_time >= kKeyframeTimeout &&
+         now - *layer.packet_time < kLossDetectionTime;
+}
+
+void VideoIngress::HandleDecodeError(const std::string& cause) {
+  if (!error_timer_.IsRunning()) observer_.HandleSourceError(source_.id.kind, cause);
+  error_timer_.StartAfter(kDecodeErrorTimeout);
 }
 
 void VideoIngress::DetectSilentSender() {
@@ -298,6 +324,7 @@ void VideoIngress::RequestKeyframe(int layer_index) {
 }
 
 void VideoIngress::HandleKeyframeNeeded(int layer_index) {
+  if (layer_index < std::ssize(layers_)) layers_[layer_index].packet_time = context_.scheduler.GetNow();
   // The layer has not missed its start, but lost its first keyframe.
   if (layer_index < std::ssize(layers_) && !source_.layers[layer_index].is_available)
     started_layers_ |= 1 << layer_index;

@@ -62,6 +62,8 @@ class VideoIngress {
     std::unique_ptr<StaticPictureCache> static_picture;  // Of a screen only.
     // Of the first request that no instant refresh has answered yet.
     std::optional<Timestamp> unanswered_request_time;
+    // When the RTP stream last delivered a frame, or packets that could not be decoded.
+    std::optional<Timestamp> packet_time;
     std::optional<FormatMeter> meter;
     bool is_active = true;
     // Consecutive delta frames of the base temporal layer, up to a limit.
@@ -88,6 +90,8 @@ class VideoIngress {
   void ReplayStaticPictures();
   void DetectSilentSender();
   void UpdateSourceStates();
+  bool LacksKeyframe(int layer_index) const;
+  void HandleDecodeError(const std::string& cause);
   void UpdateLayerStates();
   void HandleScreenFrame(int layer_index, const Frame& frame);
   void UpdateScreenBitrate();
@@ -116,6 +120,7 @@ class VideoIngress {
   std::function<std::optional<Timestamp>()> get_microphone_time_ = [] { return std::nullopt; };
   Timer keyframe_timer_;
   Timer layer_timer_;
+  Timer error_timer_;     // Runs while the sender knows of a decode error.
   Timer liveness_timer_;  // Runs while a screen is published.
 };
 

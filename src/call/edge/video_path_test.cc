@@ -53,8 +53,10 @@ struct RecordingObserver : ParticipantObserver {
   void HandleActiveLayers(SourceKind, const std::vector<bool>& active_layers) override {
     layer_states.push_back(active_layers);
   }
+  void HandleSourceError(SourceKind, std::string_view cause) override { source_errors.emplace_back(cause); }
 
   std::vector<std::vector<bool>> layer_states;
+  std::vector<std::string> source_errors;
 };
 
 struct Viewer {
@@ -160,6 +162,37 @@ class VideoPathTest : public testing::Test {
   TimeDelta top_layer_lag_{};
   int source_change_count_ = 0;
 };
+
+TEST_F(VideoPathTest, TellsDecodersWhenPacketsFormNoKeyframe) {
+  StartSender(SourceKind::kCamera);
+  const auto subscription = routers_[1].Subscribe(ingress_->GetSource().GetLayerLocation(0), {});
+  subscription->RequestKeyframe();
+  SendPictures(5);
+  subscription->RequestKeyframe();
+  world_.RunFor(5s);
+  EXPECT_FALSE(subscription->GetSourceState().lacks_keyframe) << "the sender is silent";
+  SendPictures(5);
+  for (int index = 1; index <= 10; ++index) {
+    ingress_->HandleKeyframeNeeded(0);
+    world_.RunFor(500ms);
+    if (index <= 6 || index == 10) {
+      EXPECT_EQ(subscription->GetSourceState().lacks_keyframe, index == 10) << index;
+    }
+  }
+  SendPictures(10);
+  EXPECT_FALSE(subscription->GetSourceState().lacks_keyframe);
+}
+
+TEST_F(VideoPathTest, TellsSenderOfTheStartAndEndOfDecodeErrors) {
+  StartSender(SourceKind::kCamera);
+  for (int index = 0; index < 10; ++index) {
+    routers_[index / 5].ReportDecodeError(ingress_->GetSource().GetLayerLocation(0), "too large");
+    world_.RunFor(500ms);
+  }
+  EXPECT_THAT(sender_observer_.source_errors, testing::ElementsAre("too large"));
+  world_.RunFor(2s);
+  EXPECT_THAT(sender_observer_.source_errors, testing::ElementsAre("too large", ""));
+}
 
 TEST_F(VideoPathTest, ReplaysStaticScreenWhoseSenderIgnoresKeyframeRequests) {
   StartSender(SourceKind::kScreen);

@@ -155,6 +155,12 @@ std::string FormatSlotTiming(const ReceiveSlotTiming& timing) {
                         {"capture_time_us", timing.position.capture_time.time_since_epoch().count()}});
 }
 
+std::string FormatSourceError(SourceKind kind, std::string_view cause) {
+  json::object fields{{"kind", GetName(kind)}};
+  if (!cause.empty()) fields["cause"] = cause;
+  return FormatMessage("source_error", std::move(fields));
+}
+
 std::string FormatLayers(SourceKind kind, const std::vector<bool>& active_layers) {
   return FormatMessage("layers",
                        {{"kind", GetName(kind)},

@@ -22,6 +22,7 @@ std::string FormatData(const DataMessage& message);
 std::string FormatResponse(uint32_t request_id, const Status& status);
 std::string FormatSlots(std::span<const ReceiveSlotAssignment> slots);
 std::string FormatSlotTiming(const ReceiveSlotTiming& timing);
+std::string FormatSourceError(SourceKind kind, std::string_view cause);
 std::string FormatLayers(SourceKind kind, const std::vector<bool>& active_layers);
 std::string FormatLateTiles(std::span<const SourceId> sources);
 std::string FormatRedirect(std::string_view url);

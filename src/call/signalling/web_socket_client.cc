@@ -46,6 +46,9 @@ class WebSocketClient final : public ClientObserver {
   void HandleActiveLayers(SourceKind kind, const std::vector<bool>& active_layers) override {
     SendMessage(FormatLayers(kind, active_layers));
   }
+  void HandleSourceError(SourceKind kind, std::string_view cause) override {
+    SendMessage(FormatSourceError(kind, cause));
+  }
 
  private:
   void SendMessage(std::string text) { web_socket_->SendMessage(std::move(text)); }

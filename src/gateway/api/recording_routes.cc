@@ -53,6 +53,7 @@ json::object ToJson(const RecordingTimeline& timeline) {
                                        {"time_offset_us", segment.time_offset.count()},
                                        {"frame_count", segment.frame_count},
                                        {"is_frame_rate_reduced", segment.IsFrameRateReduced()},
+                                       {"has_undecodable_source", segment.has_undecodable_source},
                                        {"checksum", fmt::format("{:016x}", segment.checksum)},
                                        {"replicas", ToIdArray(segment.replicas)}});
   }

@@ -101,7 +101,7 @@ void RoomParticipant::HandleFrame(const ReceivedFrame& received) {
 
 void RoomParticipant::HandleKeyframeNeeded() {
   has_received_video_ = true;
-  camera_.RequestKeyframe(0);
+  camera_.HandleKeyframeNeeded(0);
 }
 
 void RoomParticipant::HandleKeyframeRequest() {

@@ -29,7 +29,8 @@ HttpResponse CreateAnswer(const JoinResponse& join, const std::string& session_u
 HttpResponder AllowAnyOrigin(HttpResponder responder) {
   return [responder = std::move(responder)](HttpResponse response) {
     response.headers.emplace_back("Access-Control-Allow-Origin", "*");
-    response.headers.emplace_back("Access-Control-Expose-Headers", "Location, Link, Retry-After");
+    response.headers.emplace_back("Access-Control-Expose-Headers",
+                                  "Location, Link, Retry-After, Ronde-Source-Error");
     responder(std::move(response));
   };
 }
@@ -44,16 +45,18 @@ void AddPublicRoute(HttpRouter& router, std::string method, const std::string& p
       HttpRouter::Access::kPublic);
 }
 
-// Answers CORS preflight requests, and GET with no content (RFC 9725, section 4.1).
-void AddInformationRoutes(HttpRouter& router, const std::string& path, const std::string& allowed_method) {
-  for (const char* method : {"OPTIONS", "GET"}) {
-    AddPublicRoute(router, method, path, [allowed_method](const ApiRequest&, const HttpResponder& responder) {
-      responder({.content_type = "text/plain",
-                 .headers = {{"Accept-Post", "application/sdp"},
-                             {"Access-Control-Allow-Methods", allowed_method},
-                             {"Access-Control-Allow-Headers", "Authorization, Content-Type"}}});
-    });
-  }
+// Answers a CORS preflight request, or a GET with no content (RFC 9725, section 4.1).
+HttpRouter::Handler CreateInformationHandler(const std::string& allowed_method) {
+  return [allowed_method](const ApiRequest&, const HttpResponder& responder) {
+    responder({.content_type = "text/plain",
+               .headers = {{"Accept-Post", "application/sdp"},
+                           {"Access-Control-Allow-Methods", allowed_method},
+                           {"Access-Control-Allow-Headers", "Authorization, Content-Type"}}});
+  };
+}
+
+HttpResponse MakeUnknownSessionResponse() {
+  return MakeErrorResponse({ErrorCode::kNotFound, "the session has ended, or belongs to another node"});
 }
 
 }  // namespace
@@ -65,10 +68,15 @@ class WhipService::Session final : public ClientObserver {
       : service_(service),
         id_(EncodeBase64Url(AsText(GenerateSecureBytes(kSessionIdSize)))),
         url_(fmt::format("{}{}/{}", service.public_url_, path, id_)),
+        connection_(connection),
         responder_(std::move(responder)) {
-    service_.connections_by_session_id_.emplace(id_, &connection);
+    service_.sessions_.emplace(id_, this);
   }
-  ~Session() override { service_.connections_by_session_id_.erase(id_); }
+  ~Session() override { service_.sessions_.erase(id_); }
+
+  void Leave() { connection_.Leave(); }
+  const std::string& GetSourceError() const { return source_error_; }
+  void HandleSourceError(SourceKind /*kind*/, std::string_view cause) override { source_error_ = cause; }
 
   void HandleJoined(const JoinResponse& response) override { answer_ = CreateAnswer(response, url_); }
   // Only this event shows that the participant was not removed from the call.
@@ -87,6 +95,8 @@ class WhipService::Session final : public ClientObserver {
   WhipService& service_;
   const std::string id_;
   const std::string url_;
+  ClientConnection& connection_;
+  std::string source_error_;
   HttpResponder responder_;
   HttpResponse answer_;
 };
@@ -115,12 +125,17 @@ void WhipService::AddEndpoint(HttpRouter& router, const std::string& path,
     join->has_signalling_connection = false;
     StartSession(path, *join, std::move(responder));
   });
-  AddInformationRoutes(router, path, "POST");
+  for (const char* method : {"OPTIONS", "GET"})
+    AddPublicRoute(router, method, path, CreateInformationHandler("POST"));
   AddPublicRoute(router, "DELETE", path + "/{id}",
                  [this](const ApiRequest& request, const HttpResponder& responder) {
                    responder(EndSession(request.path_parameters.at("id")));
                  });
-  AddInformationRoutes(router, path + "/{id}", "DELETE");
+  AddPublicRoute(router, "GET", path + "/{id}",
+                 [this](const ApiRequest& request, const HttpResponder& responder) {
+                   responder(DescribeSession(request.path_parameters.at("id")));
+                 });
+  AddPublicRoute(router, "OPTIONS", path + "/{id}", CreateInformationHandler("DELETE"));
 }
 
 void WhipService::StartSession(const std::string& path, const JoinRequest& join, HttpResponder responder) {
@@ -130,10 +145,18 @@ void WhipService::StartSession(const std::string& path, const JoinRequest& join,
   if (const Status status = connection.Join(join); !status) connection.CloseWithError(status.GetError());
 }
 
+HttpResponse WhipService::DescribeSession(const std::string& session_id) const {
+  const auto entry = sessions_.find(session_id);
+  if (entry == sessions_.end()) return MakeUnknownSessionResponse();
+  HttpResponse response{.content_type = "text/plain"};
+  if (const std::string& cause = entry->second->GetSourceError(); !cause.empty())
+    response.headers.emplace_back("Ronde-Source-Error", fmt::format("{:?}", cause));
+  return response;
+}
+
 HttpResponse WhipService::EndSession(const std::string& session_id) {
-  const auto entry = connections_by_session_id_.find(session_id);
-  if (entry == connections_by_session_id_.end())
-    return MakeErrorResponse({ErrorCode::kNotFound, "the session has ended, or belongs to another node"});
+  const auto entry = sessions_.find(session_id);
+  if (entry == sessions_.end()) return MakeUnknownSessionResponse();
   entry->second->Leave();
   return {.content_type = "text/plain"};
 }

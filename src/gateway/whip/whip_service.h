@@ -27,12 +27,13 @@ class WhipService {
 
   void AddEndpoint(HttpRouter& router, const std::string& path, JoinRequestFactory create_join_request);
   void StartSession(const std::string& path, const JoinRequest& join, HttpResponder responder);
+  HttpResponse DescribeSession(const std::string& session_id) const;
   HttpResponse EndSession(const std::string& session_id);
 
   const std::string public_url_;
   const ConnectionAcceptor accept_connection_;
   // The ID is random, and is the credential for ending the session: the join token may have expired by then.
-  std::map<std::string, ClientConnection*> connections_by_session_id_;
+  std::map<std::string, Session*> sessions_;
 };
 
 }  // namespace ronde

@@ -23,6 +23,9 @@ class RecordingSink {
   virtual void WriteFrame(const FramePointer& frame) = 0;
   // The composite is below its frame rate, which makes the recording incomplete.
   virtual void MarkReducedRate() = 0;
+  // For each picture, which has `time`. `start_time` is set if a tile has been undecodable since then, which
+  // makes the recording incomplete.
+  virtual void MarkUndecodableSource(CaptureTime time, std::optional<CaptureTime> start_time) = 0;
   // The composite had input, or a request of its controller, at `time`. It outlives both, so its frames do
   // not show that anybody is in the call.
   virtual void MarkActivity(Timestamp time) = 0;

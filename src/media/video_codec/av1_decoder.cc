@@ -36,19 +36,19 @@ class Av1Decoder : public ImageDecoder {
     }
     if (picture_.data[0] == nullptr) return ImagePointer();
     if (const Status status = CheckImageSize(picture_.p.w, picture_.p.h); !status) return status.GetError();
-    if (picture_.p.layout != DAV1D_PIXEL_LAYOUT_I420 || picture_.p.bpc != 8) {
-      return Error{ErrorCode::kInvalidArgument,
-                   fmt::format("AV1 pixel_layout={} bit_depth={} is not 8-bit 4:2:0",
-                               static_cast<int>(picture_.p.layout), picture_.p.bpc)};
-    }
     ImageView view{picture_.p.w, picture_.p.h};
     for (const int plane : {0, 1, 2}) {
       view.planes[plane] = static_cast<uint8_t*>(picture_.data[plane]);
       view.strides[plane] = static_cast<int>(picture_.stride[std::min(plane, 1)]);
     }
     const Dav1dSequenceHeader& header = *picture_.seq_hdr;
-    return pool_.CopyImage(
-        view, 0,
+    PixelFormat format{
+        .bit_depth = picture_.p.bpc, .chroma_shift_x = header.ss_hor, .chroma_shift_y = header.ss_ver};
+    if (picture_.p.layout == DAV1D_PIXEL_LAYOUT_I400) format.planes = PixelFormat::Planes::kGray;
+    if (picture_.p.layout == DAV1D_PIXEL_LAYOUT_I444 && header.mtrx == DAV1D_MC_IDENTITY)
+      format.planes = PixelFormat::Planes::kGbr;
+    return pool_.ConvertImage(
+        view, format,
         {header.mtrx == DAV1D_MC_BT709 ? kBt709 : (header.mtrx == DAV1D_MC_BT2020_NCL ? kBt2020 : kBt601),
          header.color_range != 0});
   }

@@ -78,7 +78,9 @@ void Canvas::DrawTile(const SceneTile& tile, DrawnTile& drawn) {
   const Rectangle area =
       source != nullptr ? FitRectangle(cell, ComputeDisplayWidth(*tile.image), source->height) : cell;
   // Labels are anchored to the cell, so they may cover its margins too.
-  if (area != drawn.area || tile.name != drawn.content.name || tile.is_frozen != drawn.content.is_frozen) {
+  if (tile.is_undecodable != drawn.content.is_undecodable) drawn.frozen_badge.reset();
+  if (area != drawn.area || tile.name != drawn.content.name || tile.is_frozen != drawn.content.is_frozen ||
+      tile.is_undecodable != drawn.content.is_undecodable) {
     FillImage(view.Crop(cell), kBlack);
   }
   if (source != nullptr) {
@@ -96,9 +98,10 @@ void Canvas::DrawTile(const SceneTile& tile, DrawnTile& drawn) {
     if (!drawn.name_label) drawn.name_label = RenderLabel(tile.name, label_height, cell.width, kNameColor);
     DrawLabel(*drawn.name_label, cell.x, cell.y + cell.height - label_height);
   }
-  if (tile.is_frozen) {
+  if (tile.is_frozen || tile.is_undecodable) {
     if (!drawn.frozen_badge)
-      drawn.frozen_badge = RenderLabel("FROZEN", label_height, cell.width, kFrozenBadgeColor);
+      drawn.frozen_badge = RenderLabel(tile.is_undecodable ? "CANNOT DECODE" : "FROZEN", label_height,
+                                       cell.width, kFrozenBadgeColor);
     DrawLabel(*drawn.frozen_badge, cell.x, cell.y);
   }
 }

@@ -8,8 +8,9 @@
 
 namespace ronde {
 
-// A 5K screen. A frame header can ask for far more memory than any camera or screen needs.
-inline constexpr int64_t kMaxDecodedPixelCount = 5120 * 2880;
+// The limit of the highest levels of H.264, VP9 and AV1, which covers 8K. A frame header can ask for far
+// more.
+inline constexpr int64_t kMaxDecodedPixelCount = 8192 * 4352;
 // libyuv scales in 16.16 fixed point, which overflows near 32,768.
 inline constexpr int kMaxDecodedDimension = 8192;
 
@@ -25,7 +26,7 @@ class ImageDecoder {
   virtual ~ImageDecoder() = default;
 
   // Returns the newest image in display order, or null if the frame completes none. After an error, continue
-  // with a new decoder and a keyframe. VP9 and AV1 must be 8-bit 4:2:0.
+  // with a new decoder and a keyframe.
   virtual Result<ImagePointer> DecodeFrame(ByteView payload) = 0;
 };
 

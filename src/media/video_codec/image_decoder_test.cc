@@ -171,14 +171,39 @@ TEST(H264DecoderTest, GivesTheCanvasTheColorsAndAspectRatioOfTheStream) {
   }
 }
 
-TEST(ImageDecoderLimitTest, RejectsOtherPixelFormats) {
-  for (const TestCodec& codec : {kVp9, kAv1}) {
-    for (const std::string_view pixel_format : {"yuv444p", "yuv420p10le"}) {
-      const auto image =
-          CreateImageDecoder(codec.codec)->DecodeFrame(EncodeWithFfmpeg(codec, 64, 48, pixel_format)[0]);
-      ASSERT_FALSE(image);
-      EXPECT_THAT(image.GetError().message, testing::HasSubstr("is not 8-bit 4:2:0"));
+TEST(ImageDecoderFormatTest, ConvertsEveryPixelFormatOfEachCodec) {
+  const std::vector<std::pair<TestCodec, std::vector<std::string_view>>> cases = {
+      {kVp9, {"yuv422p", "yuv440p", "yuv444p", "yuv420p10le", "yuv444p12le", "gbrp", "gbrp10le"}},
+      {kAv1, {"yuv422p", "yuv444p", "yuv420p10le", "yuv422p12le", "gbrp", "gray", "gray10le"}},
+      {CreateX264("-tune zerolatency"), {"yuv444p10le", "gray"}},
+      {{Codec::kH264, "H264Rgb", "-c:v libx264rgb -qp 1 -tune zerolatency"}, {"rgb24"}}};
+  for (auto [codec, pixel_formats] : cases) {
+    codec.ffmpeg_options += " -frames:v 1";
+    for (const std::string_view pixel_format : pixel_formats) {
+      SCOPED_TRACE(fmt::format("{} {}", codec.name, pixel_format));
+      const int width = codec.codec == Codec::kH264 ? 66 : 65;
+      const auto image = CreateImageDecoder(codec.codec)
+                             ->DecodeFrame(EncodeWithFfmpeg(codec, width, width, pixel_format)[0]);
+      ASSERT_TRUE(image) << image.GetError().message;
+      const Color color = (*image)->GetView().GetPixel(width - 1, width - 1);
+      const bool is_gray = pixel_format.starts_with("gray");
+      // FFmpeg's gray formats have the full range.
+      EXPECT_NEAR(color.y, is_gray ? 40 : 50, 7);
+      EXPECT_NEAR(color.u, is_gray ? 128 : 100, 7);
+      EXPECT_NEAR(color.v, is_gray ? 128 : 160, 7);
     }
+  }
+}
+
+TEST(ImageDecoderLimitTest, DecodesScreensOf6KAnd8K) {
+  for (const auto& [width, height] : {std::pair(6016, 3384), {7680, 4320}}) {
+    const TestCodec codec =
+        CreateX264(fmt::format("-preset ultrafast -tune zerolatency -frames:v 1 -s {}x{}", width, height));
+    const auto image = CreateH264Decoder()->DecodeFrame(EncodeWithFfmpeg(codec, 64, 36)[0]);
+    ASSERT_TRUE(image) << image.GetError().message;
+    EXPECT_EQ((*image)->GetView().height, height);
+    Canvas canvas(1280, 720);
+    EXPECT_NEAR(canvas.DrawScene({{{{0, 0, 1280, 720}, *image}}}).GetPixel(1270, 710).v, 160, 6);
   }
 }
 

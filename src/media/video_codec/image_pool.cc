@@ -31,6 +31,13 @@ ImagePointer ImagePool::CopyImage(const ImageView& source, int rotation_degrees,
   return std::make_shared<const Image>(copy, properties, image);
 }
 
+ImagePointer ImagePool::ConvertImage(const ImageView& source, const PixelFormat& format,
+                                     const DisplayProperties& properties) {
+  const ImagePointer image = AcquireImage(source.width, source.height);
+  const ImageView& view = image->GetView();
+  return std::make_shared<const Image>(view, ConvertToI420(source, format, properties, view), image);
+}
+
 ImagePointer ImagePool::AcquireImage(int width, int height) {
   std::unique_ptr<Image> image;
   if (const std::lock_guard lock(free_list_->mutex); !free_list_->images.empty()) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "media/video_codec/image.h"
+#include "media/video_codec/pixel_format.h"
 
 namespace ronde {
 
@@ -14,6 +14,9 @@ class ImagePool {
   // also after the pool's destruction.
   ImagePointer CopyImage(const ImageView& source, int rotation_degrees = 0,
                          DisplayProperties properties = {});
+  // Returns a copy in 8-bit 4:2:0. See `ConvertToI420`.
+  ImagePointer ConvertImage(const ImageView& source, const PixelFormat& format,
+                            const DisplayProperties& properties);
   // Its pixels are uninitialized.
   ImagePointer AcquireImage(int width, int height);
 

@@ -1,5 +1,4 @@
 #include <fmt/format.h>
-#include <libyuv.h>
 
 extern "C" {
 #include <libavcodec/avcodec.h>
@@ -35,22 +34,14 @@ DisplayProperties ReadDisplayProperties(const AVFrame& frame) {
   return properties;
 }
 
-// Of a frame with the given chroma subsampling whose samples have 8 or 10 bits.
-void ConvertTo420(const AVFrame& frame, const AVPixFmtDescriptor& format, const ImageView& view) {
-  const auto convert = [&]<typename Sample>(int (*function)(const Sample*, int, const Sample*, int,
-                                                            const Sample*, int, uint8_t*, int, uint8_t*, int,
-                                                            uint8_t*, int, int, int)) {
-    const auto get_plane = [&](int plane) { return reinterpret_cast<const Sample*>(frame.data[plane]); };
-    const auto get_stride = [&](int plane) {
-      return frame.linesize[plane] / static_cast<int>(sizeof(Sample));
-    };
-    function(get_plane(0), get_stride(0), get_plane(1), get_stride(1), get_plane(2), get_stride(2),
-             view.planes[0], view.strides[0], view.planes[1], view.strides[1], view.planes[2],
-             view.strides[2], view.width, view.height);
-  };
-  if (format.comp[0].depth == 8)
-    return convert(format.log2_chroma_w == 0 ? libyuv::I444ToI420 : libyuv::I422ToI420);
-  convert(format.log2_chroma_h == 0 ? libyuv::I210ToI420 : libyuv::I010ToI420);
+// All formats of the H.264 and VP8 decoders are planar.
+PixelFormat ReadPixelFormat(const AVFrame& frame) {
+  const AVPixFmtDescriptor& descriptor = *av_pix_fmt_desc_get(static_cast<AVPixelFormat>(frame.format));
+  PixelFormat format{PixelFormat::Planes::kYuv, descriptor.comp[0].depth, descriptor.log2_chroma_w,
+                     descriptor.log2_chroma_h};
+  if (descriptor.nb_components == 1) format.planes = PixelFormat::Planes::kGray;
+  if ((descriptor.flags & AV_PIX_FMT_FLAG_RGB) != 0) format.planes = PixelFormat::Planes::kGbr;
+  return format;
 }
 
 class LibavcodecDecoder : public ImageDecoder {
@@ -98,28 +89,6 @@ class LibavcodecDecoder : public ImageDecoder {
                    frame->height,
                    {frame->data[0], frame->data[1], frame->data[2]},
                    {frame->linesize[0], frame->linesize[1], frame->linesize[2]}};
-    std::shared_ptr<const void> owner = frame;
-    switch (frame->format) {
-      case AV_PIX_FMT_YUV420P:
-      case AV_PIX_FMT_YUVJ420P:
-        break;
-      case AV_PIX_FMT_YUV422P:
-      case AV_PIX_FMT_YUVJ422P:
-      case AV_PIX_FMT_YUV444P:
-      case AV_PIX_FMT_YUVJ444P:
-      case AV_PIX_FMT_YUV420P10:
-      case AV_PIX_FMT_YUV422P10: {
-        const ImagePointer image = pool_.AcquireImage(view.width, view.height);
-        view = image->GetView();
-        owner = image;
-        ConvertTo420(*frame, *av_pix_fmt_desc_get(static_cast<AVPixelFormat>(frame->format)), view);
-        break;
-      }
-      default:
-        return Error{ErrorCode::kInvalidArgument,
-                     fmt::format("pixel_format={} is not supported",
-                                 av_get_pix_fmt_name(static_cast<AVPixelFormat>(frame->format)))};
-    }
     DisplayProperties properties = ReadDisplayProperties(*frame);
     // The two fields show different moments, so one of them is a picture without combing.
     if (frame->interlaced_frame != 0 && view.height >= 4) {
@@ -127,7 +96,9 @@ class LibavcodecDecoder : public ImageDecoder {
       for (int& stride : view.strides) stride *= 2;
       properties.sample_aspect_ratio /= 2;
     }
-    return std::make_shared<const Image>(view, properties, std::move(owner));
+    const PixelFormat format = ReadPixelFormat(*frame);
+    return format == PixelFormat() ? std::make_shared<const Image>(view, properties, frame)
+                                   : pool_.ConvertImage(view, format, properties);
   }
 
   AVCodecContext* context_;

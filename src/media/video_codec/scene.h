@@ -17,6 +17,7 @@ struct SceneTile {
   bool is_frozen = false;
   // False for a participant without a camera, whose tile shows only the name.
   bool has_video = true;
+  bool is_undecodable = false;
 
   bool operator==(const SceneTile&) const = default;
 };

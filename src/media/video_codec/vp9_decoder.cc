@@ -10,8 +10,8 @@
 namespace ronde {
 namespace {
 
-// Two bytes per pixel cover 4:2:0 and the borders.
-constexpr size_t kMaxFrameBufferSize = 2 * kMaxDecodedPixelCount;
+// Four bytes per pixel cover 10-bit 4:2:0 or 8-bit 4:4:4, and the borders.
+constexpr size_t kMaxFrameBufferSize = 4 * kMaxDecodedPixelCount;
 
 // A VP9 frame can change the size without being a keyframe, so its limit applies to the allocation.
 int AllocateFrameBuffer(void* /*context*/, size_t size, vpx_codec_frame_buffer_t* buffer) {
@@ -46,16 +46,14 @@ class Vp9Decoder : public ImageDecoder {
     const vpx_image_t* image = vpx_codec_get_frame(&context_, &iterator);
     if (image == nullptr) return ImagePointer();
     if (const Status status = CheckImageSize(image->d_w, image->d_h); !status) return status.GetError();
-    if (image->fmt != VPX_IMG_FMT_I420) {
-      return Error{ErrorCode::kInvalidArgument,
-                   fmt::format("VP9 pixel_format={:#x} is not 8-bit 4:2:0", static_cast<int>(image->fmt))};
-    }
-    return pool_.CopyImage(
+    const bool is_gbr = image->cs == VPX_CS_SRGB && image->x_chroma_shift + image->y_chroma_shift == 0;
+    return pool_.ConvertImage(
         {static_cast<int>(image->d_w),
          static_cast<int>(image->d_h),
          {image->planes[0], image->planes[1], image->planes[2]},
          {image->stride[0], image->stride[1], image->stride[2]}},
-        0,
+        {is_gbr ? PixelFormat::Planes::kGbr : PixelFormat::Planes::kYuv, static_cast<int>(image->bit_depth),
+         static_cast<int>(image->x_chroma_shift), static_cast<int>(image->y_chroma_shift)},
         {image->cs == VPX_CS_BT_709 ? kBt709 : (image->cs == VPX_CS_BT_2020 ? kBt2020 : kBt601),
          image->range == VPX_CR_FULL_RANGE});
   }

@@ -171,6 +171,7 @@ void Compositor::ComposeDuePicture() {
   Picture picture{.position = {.capture_time = last_capture_time_},
                   .stamp = {.capture_time = last_capture_time_.time_since_epoch()},
                   .scene = {.is_recording = is_recording_, .has_recording_fault = has_recording_fault_}};
+  std::optional<Timestamp> error_time;
   for (Tile* tile : visible_tiles_) {
     const SourceState source = tile->reader->GetSourceState();
     if (tile->IsBehindPredecessor() || tile->position <= source.withdrawn_position) tile->state.ClearFrames();
@@ -182,8 +183,16 @@ void Compositor::ComposeDuePicture() {
         tile->state.SelectFrame(can_be_static ? std::nullopt : std::optional(tile->frame_interval), now);
     if (stamp) picture.stamp.tiles.push_back(*stamp);
     const bool is_frozen = tile->state.IsHidden() || (stamp && stamp->is_late);
-    picture.scene.tiles.push_back({tile->cell, tile->state.GetShownImage(), tile->name, is_frozen});
+    const std::optional<Timestamp> tile_error_time = tile->reader->GetUndecodableTime();
+    if (tile_error_time) error_time = std::min(*tile_error_time, error_time.value_or(now));
+    picture.scene.tiles.push_back({.cell = tile->cell,
+                                   .image = tile->state.GetShownImage(),
+                                   .name = tile->name,
+                                   .is_frozen = is_frozen,
+                                   .is_undecodable = tile_error_time.has_value()});
   }
+  output_.MarkUndecodableSource(last_capture_time_,
+                                error_time ? std::optional(GetCaptureTime(*error_time)) : std::nullopt);
   picture.scene.tiles.insert(picture.scene.tiles.end(), name_tiles_.begin(), name_tiles_.end());
   recording_audio_.StartWriting();
   output_.MarkRecordingActivity(GetLastInputTime());

@@ -16,6 +16,9 @@ class TestSink : public RecordingSink {
   ~TestSink() override { recording_.is_finished = true; }
   void WriteFrame(const FramePointer& frame) override { recording_.frames.push_back(frame); }
   void MarkReducedRate() override {}
+  void MarkUndecodableSource(CaptureTime, std::optional<CaptureTime> start_time) override {
+    recording_.undecodable_time = start_time;
+  }
   void SuspendWriting() override {}
   void MarkActivity(Timestamp) override {}
   void WriteAudio(CaptureTime time, const FramePointer& packet) override {

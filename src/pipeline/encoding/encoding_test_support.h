@@ -60,6 +60,7 @@ struct TestRecording {
   std::vector<FramePointer> late_audio;  // Also in `audio`.
   std::vector<std::pair<CaptureTime, Frame>> queued_audio;
   std::function<void()> on_finish;
+  std::optional<CaptureTime> undecodable_time;
   bool is_finished = false;
 };
 

@@ -51,6 +51,9 @@ class RenditionOutput {
   // For pictures that were due, and for which the node had no time. A lower rate is reported to the
   // subscribers, the recording and the log.
   void AddMissedPictures(int64_t count);
+  void MarkUndecodableSource(CaptureTime time, std::optional<CaptureTime> start_time) {
+    if (recording_sink_) recording_sink_->MarkUndecodableSource(time, start_time);
+  }
   void MarkRecordingActivity(Timestamp time) {
     if (recording_sink_) recording_sink_->MarkActivity(time);
   }

@@ -15,6 +15,10 @@ namespace {
 
 // One second of a camera. A decoder that is further behind skips to a keyframe.
 constexpr size_t kMaxQueuedFrames = 30;
+// A keyframe repairs a single corrupt frame within this time, so a source that yields no image for longer is
+// undecodable.
+constexpr TimeDelta kUndecodableTimeout = 2s;
+constexpr TimeDelta kDecodabilityCheckInterval = 500ms;
 
 // Used only by the one work item in flight, which may outlive the SharedDecoder.
 class DecoderState {
@@ -43,6 +47,11 @@ class DecoderState {
   ImagePool image_pool_;
 };
 
+struct DecodeError {
+  Timestamp time;
+  std::string cause;
+};
+
 struct Consumer {
   SourceReader::FrameCallback on_frame;
   std::optional<StreamTarget> target;
@@ -55,7 +64,10 @@ class SharedDecoder {
       : environment_(environment),
         source_(source),
         switcher_(environment.scheduler, environment.router, std::nullopt,
-                  [this](const FramePointer& frame) { QueueFrame(frame); }) {
+                  [this](const FramePointer& frame) { QueueFrame(frame); }),
+        last_image_time_(environment.scheduler.GetNow()),
+        check_timer_(environment.scheduler, [this] { CheckDecodability(); }) {
+    check_timer_.StartPeriodic(kDecodabilityCheckInterval);
     switcher_.AllowGradualRefresh();
   }
 
@@ -73,6 +85,7 @@ class SharedDecoder {
   }
   void RequestKeyframe() { switcher_.RequestKeyframe(); }
   SourceState GetSourceState() const { return switcher_.GetSourceState(); }
+  std::optional<Timestamp> GetUndecodableTime() const { return undecodable_time_; }
 
  private:
   // Renditions learn of a sender's reconnect at different times, so the newest generation comes first.
@@ -84,7 +97,26 @@ class SharedDecoder {
     for (const Consumer* consumer : consumers_) {
       target.max_temporal_layer = std::max(target.max_temporal_layer, consumer->target->max_temporal_layer);
     }
+    location_ = target.location;
     switcher_.SetTarget(target);
+  }
+
+  void CheckDecodability() {
+    const Timestamp now = environment_.scheduler.GetNow();
+    const bool has_lasting_error = first_error_ && now - first_error_->time >= kUndecodableTimeout;
+    const bool lacks_keyframe =
+        GetSourceState().lacks_keyframe && now - last_image_time_ >= kUndecodableTimeout;
+    if (!has_lasting_error && !lacks_keyframe) return undecodable_time_.reset();
+    const std::string cause =
+        has_lasting_error
+            ? first_error_->cause
+            : fmt::format("no complete keyframe of at most max_frame_size={} bytes arrives", kMaxFrameSize);
+    if (!undecodable_time_) {
+      undecodable_time_ = has_lasting_error ? first_error_->time : last_image_time_;
+      environment_.counters.Increment("encoding_undecodable_sources");
+      spdlog::warn("event=source_undecodable source={} cause={:?}", source_.ToString(), cause);
+    }
+    environment_.router.ReportDecodeError(location_, cause);
   }
 
   void QueueFrame(const FramePointer& frame) {
@@ -117,6 +149,9 @@ class SharedDecoder {
     DecodeNextFrame();
     if (!image || !*image) return;
     environment_.counters.Increment("encoding_frames_decoded");
+    last_image_time_ = environment_.scheduler.GetNow();
+    first_error_.reset();
+    undecodable_time_.reset();
     if (frame->is_outdated) return;
     newest_frame_ = frame;
     newest_image_ = *image;
@@ -125,6 +160,7 @@ class SharedDecoder {
 
   void SkipToKeyframe(const Error& cause) {
     environment_.counters.Increment("encoding_decode_errors");
+    if (!first_error_) first_error_ = {environment_.scheduler.GetNow(), cause.message};
     if (!std::exchange(has_logged_error_, true)) {
       spdlog::warn("frame not decoded source={}: {}", source_.ToString(), cause.message);
     }
@@ -145,6 +181,13 @@ class SharedDecoder {
   bool is_decoding_ = false;
   bool needs_keyframe_ = false;
   bool has_logged_error_ = false;
+  StreamLocation location_;  // Of the target.
+  // Or when this object was created.
+  Timestamp last_image_time_;
+  // Since the last image.
+  std::optional<DecodeError> first_error_;
+  std::optional<Timestamp> undecodable_time_;
+  Timer check_timer_;
   CallbackGuard guard_;
 };
 
@@ -160,6 +203,7 @@ class DecodingReader : public SourceReader {
   }
   void RequestKeyframe() override { decoder_->RequestKeyframe(); }
   SourceState GetSourceState() const override { return decoder_->GetSourceState(); }
+  std::optional<Timestamp> GetUndecodableTime() const override { return decoder_->GetUndecodableTime(); }
 
  private:
   const std::shared_ptr<SharedDecoder> decoder_;

@@ -57,13 +57,15 @@ class PatternSender {
       const StreamLocation location = source.GetLayerLocation(index);
       layers_[index].publication = cluster.routers[0].Publish(
           location.stream_id, location.epoch,
-          {.on_keyframe_request = [this, index] { layers_[index].needs_keyframe = true; }});
+          {.on_keyframe_request = [this, index] { layers_[index].needs_keyframe = true; },
+           .on_decode_error = [this](const std::string& cause) { decode_errors.push_back(cause); }});
     }
     frame_timer_.StartPeriodic(TimeDelta(1s) / 30);
   }
 
   Color GetColor() const { return GetPatternColor(GetPatternIndex()); }
   bool HasSubscribers(int layer_index) const { return layers_[layer_index].publication->HasSubscribers(); }
+  void SetSourceState(const SourceState& state) { layers_[0].publication->SetSourceState(state); }
   // Of the smallest layer, as it is encoded.
   void SetSize(int width, int height) {
     for (size_t index = 0; index < layers_.size(); ++index) {
@@ -77,6 +79,8 @@ class PatternSender {
   uint16_t rotation = 0;
   bool is_sending = true;
   bool truncate_next_frame = false;
+  bool truncates_all_frames = false;
+  std::vector<std::string> decode_errors;
 
  private:
   struct Layer {
@@ -102,7 +106,7 @@ class PatternSender {
       frame.rotation = rotation;
       // The stream's numbering continues when its encoder is replaced.
       reference_chains_[index].LinkFrame(frame, true);
-      if (std::exchange(truncate_next_frame, false)) frame.payload.resize(4);
+      if (std::exchange(truncate_next_frame, false) || truncates_all_frames) frame.payload.resize(4);
       layer.publication->SendFrame(std::make_shared<Frame>(std::move(frame)));
     }
   }
@@ -300,6 +304,41 @@ TEST_F(SoftwareEncoderTest, RequestsKeyframeAfterUndecodableFrame) {
   EXPECT_LT(
       viewer.frames.back().arrival_time.time_since_epoch() - viewer.frames.back().stamp.tiles[0].capture_time,
       50ms);
+  cluster.world.RunFor(3s);
+  EXPECT_THAT(senders[0].decode_errors, testing::IsEmpty());
+}
+
+TEST_F(SoftwareEncoderTest, ReportsAnUndecodableSourceToItsSenderTheTileAndTheRecording) {
+  PatternSender& sender = AddSender();
+  request.tiles = {sender.source};
+  request.recording_id = "standup-1";
+  sender.truncates_all_frames = true;
+  const TestViewer& viewer = WatchRendition(request);
+  // "FROZEN" is narrower.
+  EXPECT_GT(FindColor(DecodeAfter(2800ms, viewer), kFrozenBadgeColor).width, 70);
+  EXPECT_THAT(sender.decode_errors, testing::Contains(testing::HasSubstr("payload_size=4")));
+  ASSERT_TRUE(cluster.recordings.at(0).undecodable_time);
+  EXPECT_LT(
+      *cluster.recordings[0].undecodable_time - cluster.recordings[0].frames.at(0)->position.capture_time,
+      200ms);
+
+  sender.truncates_all_frames = false;
+  cluster.StartRendition(1, request);
+  EXPECT_EQ(FindColor(DecodeAfter(500ms, viewer), kFrozenBadgeColor).width, 0);
+  EXPECT_FALSE(cluster.recordings[0].undecodable_time);
+}
+
+TEST_F(SoftwareEncoderTest, ReportsALackOfKeyframesOnlyWithoutImages) {
+  PatternSender& sender = AddSender();
+  request.tiles = {sender.source};
+  WatchRendition(request);
+  sender.SetSourceState({.lacks_keyframe = true});
+  cluster.world.RunFor(2500ms);
+  EXPECT_THAT(sender.decode_errors, testing::IsEmpty());
+  sender.is_sending = false;
+  cluster.StartRendition(1, request);
+  cluster.world.RunFor(2700ms);
+  EXPECT_THAT(sender.decode_errors, testing::Contains(testing::HasSubstr("no complete keyframe")));
 }
 
 }  // namespace

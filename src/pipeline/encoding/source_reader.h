@@ -21,6 +21,8 @@ class SourceReader {
   virtual void SetTarget(const StreamTarget& target) = 0;
   virtual void RequestKeyframe() = 0;
   virtual SourceState GetSourceState() const = 0;
+  // Returns since when the source has yielded no image although it sends, once that has lasted for seconds.
+  virtual std::optional<Timestamp> GetUndecodableTime() const { return std::nullopt; }
 };
 
 using SourceReaderFactory =

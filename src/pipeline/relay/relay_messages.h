@@ -32,6 +32,16 @@ struct UnsubscribeMessage {
   RONDE_SERIALIZE(stream_id)
 };
 
+// From a node that cannot decode a stream to its origin. Repeated while that lasts.
+struct DecodeErrorMessage {
+  static constexpr MessageType kType{"relay.decode_error", Lane::kControl};
+
+  StreamLocation location;
+  std::string cause;
+
+  RONDE_SERIALIZE(location, cause)
+};
+
 // How a stream reaches a node.
 struct Route {
   // The nodes that frames pass before they reach this one, the origin first if `is_connected`.

@@ -161,6 +161,13 @@ void RelayStream::HandleFrame(const NodeIdentity& sender, const FrameMessage& me
   DistributeFrame(message);
 }
 
+void RelayStream::HandleDecodeError(const DecodeErrorMessage& message) {
+  // The copy keeps the callback alive if it destroys the publication.
+  const std::shared_ptr<Publisher> publisher = publisher_;
+  if (publisher && publisher->location == message.location && publisher->callbacks.on_decode_error)
+    publisher->callbacks.on_decode_error(message.cause);
+}
+
 void RelayStream::HandleNodeRevoked(const NodeIdentity& node) {
   if (!HasConsumers()) return;
   children_.RemoveChild(node);

@@ -46,6 +46,7 @@ class RelayStream {
   void HandleUnsubscribe(const NodeIdentity& sender);
   void HandleRoute(const NodeIdentity& sender, const RouteMessage& message);
   void HandleFrame(const NodeIdentity& sender, const FrameMessage& message);
+  void HandleDecodeError(const DecodeErrorMessage& message);
   void HandleNodeRevoked(const NodeIdentity& node);
   // Runs no callback.
   void HandleTick();

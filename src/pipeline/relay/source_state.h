@@ -15,9 +15,11 @@ struct SourceState {
   bool is_sender_silent = false;
   // Of a rendition: its node has no time for all of its pictures.
   bool is_rate_reduced = false;
+  // The sender's packets arrive, and for seconds have not included the keyframe that was requested.
+  bool lacks_keyframe = false;
 
   bool operator==(const SourceState&) const = default;
-  RONDE_SERIALIZE(withdrawn_position, is_sender_silent, is_rate_reduced)
+  RONDE_SERIALIZE(withdrawn_position, is_sender_silent, is_rate_reduced, lacks_keyframe)
 };
 
 }  // namespace ronde

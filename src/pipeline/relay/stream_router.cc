@@ -97,6 +97,9 @@ class StreamRouter::Implementation {
     AddHandler<FrameMessage>([this](const NodeIdentity& sender, const FrameMessage& message) {
       if (RelayStream* stream = FindStream(message.stream_id)) stream->HandleFrame(sender, message);
     });
+    AddHandler<DecodeErrorMessage>([this](const NodeIdentity&, const DecodeErrorMessage& message) {
+      if (RelayStream* stream = FindStream(message.location.stream_id)) stream->HandleDecodeError(message);
+    });
     registrations_.push_back(
         context.membership.AddObserver({.on_node_revoked = [this](const NodeIdentity& node) {
           for (const auto& [stream_id, stream] : streams_) stream->HandleNodeRevoked(node);
@@ -185,6 +188,10 @@ std::unique_ptr<Subscription> StreamRouter::Subscribe(const StreamLocation& loca
 
 void StreamRouter::RedirectSubscribers(NodeId previous_origin, const StreamLocation& location) {
   implementation_->GetMessenger().Send(previous_origin, RouteMessage{.location = location});
+}
+
+void StreamRouter::ReportDecodeError(const StreamLocation& location, std::string cause) {
+  implementation_->GetMessenger().Send(location.origin.id, DecodeErrorMessage{location, std::move(cause)});
 }
 
 StreamRouter::FanOut StreamRouter::GetFanOut(StreamId stream_id) const {

@@ -24,6 +24,8 @@ struct PublicationCallbacks {
   // A subscriber has seen `position`, which is above every position that this publication has sent or has
   // been told. Called before the `on_demand_changed` and `on_keyframe_request` of the same subscriber.
   std::function<void(FramePosition position)> on_position_reported;
+  // See `StreamRouter::ReportDecodeError`.
+  std::function<void(const std::string& cause)> on_decode_error;
 };
 
 struct SubscriptionCallbacks {
@@ -91,6 +93,9 @@ class StreamRouter {
   std::unique_ptr<Subscription> Subscribe(const StreamLocation& location, SubscriptionCallbacks callbacks);
   // Tells the stream's previous origin of its new `location`, so that the subscribers follow at once.
   void RedirectSubscribers(NodeId previous_origin, const StreamLocation& location);
+
+  // Tells the publisher at `location` that this node cannot decode its stream. The report may be lost.
+  void ReportDecodeError(const StreamLocation& location, std::string cause);
 
   // The number of streams for which this node holds state.
   size_t GetStreamCount() const;

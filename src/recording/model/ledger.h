@@ -67,6 +67,8 @@ struct Ledger {
   std::optional<WallTime> refusal_time;
   // See `RecordingSink::MarkActivity`. Set only in kFinished, and not by release 0.2.0.
   std::optional<WallTime> last_activity_time;
+  // While a tile's source could not be decoded: half-open, in order, and without an end while that lasts.
+  std::vector<std::pair<CaptureTime, std::optional<CaptureTime>>> undecodable_intervals;
   Bytes unknown_fields;
 
   // True if its writer did not close it.
@@ -101,7 +103,7 @@ struct Ledger {
 
   RONDE_SERIALIZE(epoch, state, writer, writer_sequence, open_time, end_time, fragments, write_set,
                   has_dropped_frames, recovery_start_time, fenced_nodes, has_end_answer, refusal_time,
-                  last_activity_time)
+                  last_activity_time, undecodable_intervals)
 };
 
 // The call of an active recording is empty. The recording stops at `deadline`, unless its meeting continues.

@@ -159,6 +159,7 @@ struct TimelineSegment {
   uint64_t checksum = 0;  // ComputeHash of the segment's Annex B stream.
   std::vector<NodeId> replicas;
   bool has_earlier_audio = false;  // See SegmentInfo.
+  bool has_undecodable_source = false;
 
   bool IsFrameRateReduced() const;
 };

@@ -51,6 +51,11 @@ class TimelineBuilder {
                                       info.start_time + *segment_offset, *end_time_, *segment_offset,
                                       info.frame_count, info.video_checksum, fragment.nodes,
                                       info.MayHaveEarlierAudio()});
+        timeline_.segments.back().has_undecodable_source =
+            std::ranges::any_of(ledger.undecodable_intervals, [&](const auto& interval) {
+              return interval.first < info.end_time &&
+                     info.start_time < interval.second.value_or(CaptureTime::max());
+            });
         if (info.is_from_predecessor) BeginGap(GapReason::kWriterFailed, open_time);
       }
     }
@@ -183,7 +188,7 @@ bool HasFaultGap(const RecordingRecord& record) {
       record.ledgers.front().open_time - *record.video_start_time > kMaxStartDelay)
     return true;
   return std::ranges::any_of(record.ledgers, [](const Ledger& ledger) {
-    return ledger.has_dropped_frames || ledger.PrecedesRefusal() ||
+    return ledger.has_dropped_frames || !ledger.undecodable_intervals.empty() || ledger.PrecedesRefusal() ||
            (ledger.state != LedgerState::kOpen && ledger.state != LedgerState::kFinished);
   });
 }

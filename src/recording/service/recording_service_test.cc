@@ -120,6 +120,27 @@ TEST_F(RecordingServiceTest, ListsByCallAndPage) {
   EXPECT_FALSE(second_page.next_start_after);
 }
 
+TEST(UndecodableSourceTest, MarksTheSegmentsWithAnUndecodableSource) {
+  RecordingCluster cluster(4);
+  const RecordingId id = cluster.StartRecording(0, "call");
+  RecordingSink& sink = cluster.StartEncoder(1, id).GetSink();
+  const auto get_time = [&] { return CaptureTime(cluster.GetNode(1).host.GetWallTime().time_since_epoch()); };
+  cluster.GetWorld().RunFor(7s);
+  EXPECT_EQ(cluster.GetTimeline(0, id).summary.health, RecordingHealth::kOk);
+  sink.MarkUndecodableSource(get_time(), get_time() - 2s);
+  cluster.GetWorld().RunFor(2s);
+  EXPECT_EQ(cluster.GetTimeline(0, id).summary.health, RecordingHealth::kIncomplete);
+  sink.MarkUndecodableSource(get_time(), std::nullopt);
+  cluster.GetWorld().RunFor(4s);
+  cluster.StopRecording(0, id);
+  const RecordingTimeline timeline = cluster.GetTimeline(0, id);
+  EXPECT_EQ(timeline.summary.health, RecordingHealth::kIncomplete);
+  std::string marks;
+  for (const TimelineSegment& segment : timeline.segments)
+    marks += segment.has_undecodable_source ? 'x' : '-';
+  EXPECT_EQ(marks, "--xxx--");
+}
+
 TEST(RecordingStopTest, SavesTheAudioThatItsEncoderFlushes) {
   RecordingCluster cluster(4);
   const RecordingId id = cluster.StartRecording(0, "call");

@@ -114,15 +114,32 @@ void RecordingWriter::AddLateAudio(CaptureTime time, const FramePointer& packet)
 void RecordingWriter::MarkReducedRate() { MarkDroppedFrames(); }
 
 void RecordingWriter::MarkDroppedFrames() {
-  if (!flush_deadline_ && !std::exchange(has_dropped_frames_, true))
-    background_tasks_.AddTask(StoreDroppedFrames());
+  if (!flush_deadline_ && !std::exchange(has_dropped_frames_, true)) background_tasks_.AddTask(StoreFaults());
 }
 
-Task<Status> RecordingWriter::StoreDroppedFrames() {
+void RecordingWriter::MarkUndecodableSource(CaptureTime time, std::optional<CaptureTime> start_time) {
+  // The last interval that fits the record never ends.
+  constexpr size_t kMaxIntervalCount = 32;
+  const bool was_undecodable = !undecodable_intervals_.empty() && !undecodable_intervals_.back().second;
+  if (flush_deadline_ || start_time.has_value() == was_undecodable ||
+      undecodable_intervals_.size() == kMaxIntervalCount)
+    return;
+  if (start_time) {
+    undecodable_intervals_.emplace_back(*start_time, std::nullopt);
+  } else {
+    undecodable_intervals_.back().second = time;
+  }
+  background_tasks_.AddTask(StoreFaults());
+}
+
+Task<Status> RecordingWriter::StoreFaults() {
   const RecordingCatalog::Mutation mark_ledger = [&](RecordingRecord& record) -> Result<Change> {
     Ledger* ledger = record.FindLedger(ledger_id_);
     if (ledger == nullptr || ledger->state != LedgerState::kOpen) return Change::kNone;
-    return std::exchange(ledger->has_dropped_frames, true) ? Change::kNone : Change::kWrite;
+    auto faults = std::tie(ledger->has_dropped_frames, ledger->undecodable_intervals);
+    if (faults == std::tie(has_dropped_frames_, undecodable_intervals_)) return Change::kNone;
+    faults = std::tie(has_dropped_frames_, undecodable_intervals_);
+    return Change::kWrite;
   };
   Backoff backoff(kRetryPolicy);
   while (!is_closing_) {
@@ -442,6 +459,7 @@ Task<Status> RecordingWriter::CloseLedger() {
     (*ledger)->end_time = assembler_.GetEndTime();
     (*ledger)->last_activity_time = GetLastActivityTime();
     (*ledger)->has_dropped_frames = assembler_.HasLostFrames() || has_dropped_frames_;
+    (*ledger)->undecodable_intervals = undecodable_intervals_;
     (*ledger)->CloseLedger(LedgerState::kFinished);
     return Change::kWrite;
   };

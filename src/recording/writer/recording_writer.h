@@ -36,6 +36,8 @@ class RecordingWriter {
     if (!flush_deadline_) tail_sender_.AddQueuedAudio(time, packet);
   }
   void MarkReducedRate();
+  // See `RecordingSink::MarkUndecodableSource`.
+  void MarkUndecodableSource(CaptureTime time, std::optional<CaptureTime> start_time);
   void MarkActivity(Timestamp time) {
     last_activity_time_ = std::max(time, last_activity_time_.value_or(time));
   }
@@ -71,7 +73,8 @@ class RecordingWriter {
   Task<Status> ReplaceWriteSet(std::vector<NodeIdentity> write_set);
   // Sets the open ledger's `has_dropped_frames`, from which the listing computes the health.
   void MarkDroppedFrames();
-  Task<Status> StoreDroppedFrames();
+  // Copies `has_dropped_frames_` and `undecodable_intervals_` to the open ledger.
+  Task<Status> StoreFaults();
   // Keeps a holder for the backlog of a writer that gets no more frames.
   Task<Status> SendTailUntilClosed();
   Task<Status> CloseLedger();
@@ -109,6 +112,7 @@ class RecordingWriter {
   bool is_closing_ = false;
   bool is_behind_ = false;
   bool has_dropped_frames_ = false;
+  decltype(Ledger::undecodable_intervals) undecodable_intervals_;
   std::string last_error_;
 
   Channel<bool> wakeups_;

@@ -32,6 +32,10 @@ class WriterSink : public RecordingSink {
     if (const auto writer = writer_.lock()) writer->MarkReducedRate();
   }
 
+  void MarkUndecodableSource(CaptureTime time, std::optional<CaptureTime> start_time) override {
+    if (const auto writer = writer_.lock()) writer->MarkUndecodableSource(time, start_time);
+  }
+
   void MarkActivity(Timestamp time) override {
     if (const auto writer = writer_.lock()) writer->MarkActivity(time);
   }

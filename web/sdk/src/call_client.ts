@@ -354,6 +354,7 @@ export class CallClient {
         return this.listener.onMessage(message);
       case "participants":
       case "late_tiles":
+      case "source_error":
         return this.listener.onMessage(message);
       case "slots":
         return this.listener.onSlots(message.slots, media);

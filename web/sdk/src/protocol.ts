@@ -159,6 +159,7 @@ export type CallMessage =
       sequence?: { sequencer: string; number: number };
     }
   | { type: "muted"; kinds: SourceKind[] }
+  | { type: "source_error"; kind: SourceKind; cause?: string }
   | { type: "late_tiles"; sources: string[] };
 
 export type NodeMessage =

@@ -56,6 +56,7 @@ export class Room extends EventEmitter<RoomEvents> {
   private readonly subscriptions: Subscriptions;
   private readonly participants: ParticipantList;
   private readonly listenerLifetime = new AbortController();
+  private readonly errorsByKind = new Map<SourceKind, string>();
   private client: CallClient | undefined;
   private view: View | undefined;
   private callState: CallState | undefined;
@@ -91,6 +92,11 @@ export class Room extends EventEmitter<RoomEvents> {
   /** By identity, in order of joining: the first 100, up to 32 with video, and the active speaker. */
   get remoteParticipants(): ReadonlyMap<string, RemoteParticipant> {
     return this.participants.participantsByIdentity;
+  }
+
+  /** The causes that `localTrackErrorChanged` has reported, while they last. */
+  get localTrackErrors(): ReadonlyMap<SourceKind, string> {
+    return this.errorsByKind;
   }
 
   /** Other nodes of the cluster, as of the last connection. `connect` accepts each of them. */
@@ -193,6 +199,8 @@ export class Room extends EventEmitter<RoomEvents> {
   }
 
   private handleConnected(joined: Joined, media: MediaConnection): void {
+    // The node of a new connection reports an error again.
+    for (const kind of this.errorsByKind.keys()) this.setLocalTrackError(kind, undefined);
     const isFailover = this.state === "reconnecting";
     const isHandover = this.state === "connected";
     this.state = "connected";
@@ -257,6 +265,8 @@ export class Room extends EventEmitter<RoomEvents> {
         );
       case "muted":
         return this.runAfterConnect(() => this.applyMutedKinds(new Set(message.kinds)));
+      case "source_error":
+        return this.setLocalTrackError(message.kind, message.cause);
       case "late_tiles":
         return this.emit(
           "lateTilesChanged",
@@ -274,6 +284,12 @@ export class Room extends EventEmitter<RoomEvents> {
       if (mutedKinds.has(kind)) local.publishTrack(kind, null);
       this.emit("serverMuteChanged", kind, mutedKinds.has(kind));
     }
+  }
+
+  private setLocalTrackError(kind: SourceKind, cause: string | undefined): void {
+    if (cause) this.errorsByKind.set(kind, cause);
+    else this.errorsByKind.delete(kind);
+    this.emit("localTrackErrorChanged", kind, cause);
   }
 
   private applyCallState(state: CallState): void {

@@ -12,6 +12,8 @@ export interface RoomEvents {
   trackUnpublished: [track: RemoteVideoTrack, participant: RemoteParticipant];
   /** Also when the user revokes a device or ends a screen share in the browser. */
   localTrackChanged: [kind: SourceKind, isEnabled: boolean];
+  /** Rooms and recordings lack this video because a node cannot decode it, or, with undefined, have it again. */
+  localTrackErrorChanged: [kind: SourceKind, cause: string | undefined];
   /** The server API has muted a source, which turns it off, or allows it again, which does not turn it on. */
   serverMuteChanged: [kind: SourceKind, isMuted: boolean];
   activeSpeakerChanged: [speaker: ParticipantInfo | undefined];
