@@ -28,4 +28,4 @@ seems to have room, attracts more of them, and names the short retry period.
 | A, and in a full cluster the placement avoids no node | 5 | 21 |
 | The same with the last sample alone, so that any stall during joins refuses calls | 1 | 13 |
 
-**Test.** That test expects the maximum to exceed 1 s. It requires 1.4 s of the maximum, and 1 s of the 99th percentile.
+**Test.** That test requires 1.4 s of the maximum, and 1 s of the 99th percentile. `RefusesWithinOneSecondInEveryHistory` expects one of 60 seeds to exceed 1 s.

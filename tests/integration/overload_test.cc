@@ -25,8 +25,8 @@ class OverloadTest : public testing::Test {
 
   void Simulate(int duration_s, int warmup_s, std::string_view cluster_settings = "") {
     const Result<Workload> workload = ParseWorkload(
-        fmt::format("duration_s = {}\nwarmup_s = {}\n[cluster]\nnodes = 3\nnode_cores = 1\n{}\n{}",
-                    duration_s, warmup_s, cluster_settings, workload_),
+        fmt::format("seed = {}\nduration_s = {}\nwarmup_s = {}\n[cluster]\nnodes = 3\nnode_cores = 1\n{}\n{}",
+                    seed_, duration_s, warmup_s, cluster_settings, workload_),
         "test.toml");
     ASSERT_TRUE(workload) << workload.GetError().message;
     history_.emplace(*RunSimulation(*CreateRunPlan(*workload)));
@@ -49,6 +49,7 @@ class OverloadTest : public testing::Test {
     return count;
   }
 
+  int seed_ = 1;
   std::string workload_;
   std::optional<RunHistory> history_;
   RunReport report_;
@@ -65,10 +66,22 @@ TEST_F(OverloadTest, ThreeTimesTheCpuLeavesAdmittedCallsServed) {
   EXPECT_GT(GetFigure("/admission/clients_refused"), 100);
   EXPECT_LT(GetFigure("/admission/refusal_ms/p99"), 1000);
   EXPECT_LT(GetFigure("/admission/refusal_ms/max"), 1400);
-  // About one history in eight shows it, and another build can have another history.
-#if defined(NDEBUG) && !defined(__SANITIZE_ADDRESS__)
-  ExpectKnownIssue("SIM-4", GetFigure("/admission/refusal_ms/max") < 1000);
+}
+
+// About one history in eight shows it, and any change of a message's size changes which ones.
+TEST_F(OverloadTest, RefusesWithinOneSecondInEveryHistory) {
+#if !defined(NDEBUG) || defined(__SANITIZE_ADDRESS__)
+  GTEST_SKIP() << "the histories take too long in this build";
 #endif
+  AddEvent("at_s = 0\naction = 'slow_node'\ncount = 3\nfactor = 13");
+  AddCalls("existing", 3, 0, 1);
+  AddCalls("excess", 75, 4, 14);
+  bool is_promise_kept = true;
+  for (seed_ = 1; seed_ <= 60 && is_promise_kept; ++seed_) {
+    Simulate(20, 16);
+    is_promise_kept = GetFigure("/admission/refusal_ms/max") < 1000;
+  }
+  ExpectKnownIssue("SIM-4", is_promise_kept);
 }
 
 TEST_F(OverloadTest, ThreeTimesTheLinkLeavesAdmittedCallsServed) {

@@ -189,7 +189,9 @@ TEST(ImageDecoderFormatTest, ConvertsEveryPixelFormatOfEachCodec) {
       const bool is_gray = pixel_format.starts_with("gray");
       // FFmpeg's gray formats have the full range.
       EXPECT_NEAR(color.y, is_gray ? 40 : 50, 7);
-      EXPECT_NEAR(color.u, is_gray ? 128 : 100, 7);
+      // RGB clips the blue of this color.
+      const bool is_rgb = pixel_format.starts_with("gbr") || pixel_format.starts_with("rgb");
+      EXPECT_NEAR(color.u, is_gray ? 128 : (is_rgb ? 107 : 100), 7);
       EXPECT_NEAR(color.v, is_gray ? 128 : 160, 7);
     }
   }
