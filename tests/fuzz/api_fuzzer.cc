@@ -1,5 +1,6 @@
 #include <boost/json/parse.hpp>
 
+#include "call/state/apply_command.h"
 #include "fuzz_input.h"
 #include "gateway/api/page_query.h"
 #include "gateway/api/settings_request.h"
@@ -13,9 +14,8 @@ HttpRouter CreateRouter() {
     router.AddRoute("POST", path, [action](const ApiRequest& request, const HttpResponder& responder) {
       const Result<SettingsRequest> change = SettingsRequest::Parse(action, request);
       if (!change) return responder(MakeErrorResponse(change.GetError()));
-      CallSettings settings;
-      RONDE_CHECK(change->ApplyTo(settings, {}).IsOk());
-      responder(MakeJsonResponse({{"call_id", change->call_id}, {"identity", change->identity}}));
+      RONDE_CHECK(ApplyCommand({}, {change->change}, {}).IsOk());
+      responder(MakeJsonResponse({{"call_id", change->call_id}, {"identity", change->change.identity}}));
     });
   };
   add_settings_route("/calls", SettingsAction::kCreate);

@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "call/state/call_record.h"
 #include "cluster/membership/membership_keys.h"
 #include "cluster/membership/rendezvous_hash.h"
 #include "gateway/webhook/webhook_sender.h"

@@ -3,7 +3,6 @@
 
 #include <gmock/gmock.h>
 
-#include "call/controller/settings_store.h"
 #include "platform/files.h"
 #include "recording/catalog/catalog_format.h"
 #include "recording/reader/uploaded_segments.h"
@@ -67,17 +66,6 @@ RecordingRecord CreateRecordingRecord() {
                                 .is_announced = true}};
 }
 
-CallSettings CreateCallSettings() {
-  return {.version = Epoch{1},
-          .expiry_time = MakeWallTime(2),
-          .creation_time = MakeWallTime(3),
-          .has_ended = true,
-          .end_time = MakeWallTime(4),
-          .removed_identities = {"ada", "bo"},
-          .muted_kinds_by_identity = {{"cy", {SourceKind::kCamera, SourceKind::kScreen}}},
-          .layout = CompositeLayout::kSpeaker};
-}
-
 SegmentInfo CreateSegmentInfo() {
   return {.file_offset = 2,
           .size = 3,
@@ -137,10 +125,6 @@ TEST(RecordingRecordsTest, ReadsCopyOfRecordFromDisk) {
   world.RunFor(1s);
   const RecordCopy expected{kRecordingId, CreateRecordingRecord(), 0, MakeWallTime(1800001000001000)};
   EXPECT_EQ(Serialize(read.operator co_await().await_resume()->value()), Serialize(expected));
-}
-
-TEST(RecordingRecordsTest, ReadsCallSettings) {
-  EXPECT_EQ(*SettingsFormat::Decode(ReadFixture("call_settings.bin"), "settings"), CreateCallSettings());
 }
 
 }  // namespace

@@ -7,7 +7,6 @@
 #include <sstream>
 
 #include "base/hash.h"
-#include "call/controller/settings_store.h"
 #include "cluster/membership/membership_keys.h"
 #include "gateway/sip/room_record_store.h"
 #include "pipeline/encoding/ownership_record.h"
@@ -118,18 +117,6 @@ TEST(ReleasedFormatsTest, ReadsSegmentThroughLedgerIndex) {
   expected_tracks[0].AddSample(MakeCaptureTime(5), Bytes{6}, false);
   expected_tracks[1].AddSample(MakeCaptureTime(7), Bytes{8, 9}, true);
   EXPECT_EQ(Serialize(*DecodeTracks(segment.data)), Serialize(expected_tracks));
-}
-
-TEST(ReleasedFormatsTest, ReadsCallSettings) {
-  const CallSettings expected{
-      .version = Epoch{1},
-      .expiry_time = MakeWallTime(2),
-      .creation_time = MakeWallTime(3),
-      .has_ended = true,
-      .end_time = MakeWallTime(4),
-      .removed_identities = {"ada", "bo"},
-      .muted_kinds_by_identity = {{"cy", {SourceKind::kCamera, SourceKind::kScreen}}}};
-  EXPECT_EQ(*SettingsFormat::Decode(ReadFixture("call_settings.bin"), "settings"), expected);
 }
 
 TEST(ReleasedFormatsTest, ReadsOwnership) {

@@ -20,25 +20,24 @@ constexpr TimeDelta kMinSpeakerHold = 400ms;
 // Together these bound the cost of a large call's updates, each of which goes to every edge.
 constexpr TimeDelta kUpdateSpacingPerEdge = 200us;
 constexpr TimeDelta kCountUpdateSpacing = 250ms;
+// A call that an edge hands over continues after this time without its record, as while etcd is down.
+constexpr TimeDelta kRecordTimeout = 150ms;
 
 }  // namespace
 
-CallController::CallController(const ControllerContext& context, RecordingSupervisor& recording,
-                               SettingsStore& settings_store, const SettingsCache& settings_cache,
-                               EndedSessions& ended_sessions, CallObserver* observer, CallId call_id)
+CallController::CallController(const ControllerContext& context, CallCoordinator& coordinator, CallId call_id)
     : context_(context),
-      observer_(observer),
+      coordinator_(coordinator),
       call_id_(std::move(call_id)),
       creation_time_(context.scheduler.GetNow()),
-      ended_sessions_(ended_sessions),
       renditions_(context, call_id_, [this] { ScheduleUpdate(); }),
-      recording_(recording),
       update_timer_(context.scheduler, [this] { UpdateState(); }),
-      settings_loader_(context.scheduler, settings_store, settings_cache, call_id_,
-                       std::bind_front(&CallController::ApplySettings, this)),
-      confirmations_(context.scheduler, std::bind_front(&CallController::ListOutdatedEdges, this)) {
+      confirmations_(context.scheduler, std::bind_front(&CallController::ListOutdatedEdges, this)),
+      ready_timer_(context.scheduler, [this] { AnswerWaitingReports(); }),
+      coordinator_attachment_(
+          coordinator.AttachController(std::bind_front(&CallController::HandleCoordinatorChange, this))) {
   state_.controller = context.membership.GetSelf().identity;
-  recording_attachment_ = recording_.AttachController([this] { ScheduleUpdate(); });
+  HandleCoordinatorChange(/*is_commit=*/false);
 }
 
 bool CallController::IsInRecoveryPeriod() const {
@@ -47,45 +46,47 @@ bool CallController::IsInRecoveryPeriod() const {
 
 void CallController::HandleReport(NodeIdentity edge_node, EdgeReport report,
                                   const Messenger::ResponseCallback<EdgeReport>& responder) {
-  const bool is_handover = report.previous_settings.has_value();
-  if (is_handover) ApplySettings(*report.previous_settings);
-  if (is_handover && report.previous_state && report.previous_state->controller != state_.controller)
-    settings_loader_.ScheduleSecondRead();
-  settings_loader_.RunWhenReady(edge_node.id,
-                                [this, edge_node, responder, report = std::move(report)]() mutable {
-                                  AnswerReport(edge_node, std::move(report), responder);
-                                });
-  if (is_handover) settings_loader_.MarkReady();
+  if (report.previous_settings) ApplySettings(*report.previous_settings);
+  if (is_ready_) return responder(ApplyReport(edge_node, std::move(report)));
+  if (report.previous_settings) ready_timer_.StartNoLaterThan(creation_time_ + kRecordTimeout);
+  waiting_reports_[edge_node.id] = [this, edge_node, responder, report = std::move(report)]() mutable {
+    responder(ApplyReport(edge_node, std::move(report)));
+  };
 }
 
-// The response admits the participants. One who names a meeting was admitted to it before.
-void CallController::AnswerReport(NodeIdentity edge_node, EdgeReport report,
-                                  const Messenger::ResponseCallback<EdgeReport>& responder) {
-  const bool names_meeting = std::ranges::any_of(
-      report.participants, [](const Participant& participant) { return participant.meeting.has_value(); });
-  EdgeReportResponse response = ApplyReport(edge_node, std::move(report));
-  if (names_meeting || !response.meeting) return responder(std::move(response));
-  recording_.RunWhenMeetingIsDurable(edge_node.id, [this, responder, settings_version = settings_.version,
-                                                    response = std::move(response)]() mutable {
-    if (settings_version < settings_.version) response.settings = settings_;
-    responder(std::move(response));
-  });
+void CallController::AnswerWaitingReports() {
+  is_ready_ = true;
+  for (const auto& [node_id, answer_report] : std::exchange(waiting_reports_, {})) answer_report();
+}
+
+void CallController::HandleCoordinatorChange(bool is_commit) {
+  if (const CallRecord* record = coordinator_.FindRecord()) {
+    ApplySettings(record->settings);
+    if (!std::exchange(has_checked_roster_, true))
+      roster_.RemoveParticipantsIf(std::bind_front(&CallController::IsEvicted, this),
+                                   context_.scheduler.GetNow());
+    AnswerWaitingReports();
+  }
+  if (edges_.empty()) return;
+  // The edges must end the recording before they admit a participant who is not part of it.
+  if (is_commit && state_.recording_id && !coordinator_.IsRecorded()) return UpdateState();
+  if (state_.recording_id || coordinator_.GetRecordingMonitor().GetRecordingId()) ScheduleUpdate();
 }
 
 void CallController::ApplySettings(const CallSettings& settings) {
   if (settings.version <= settings_.version) return;
   settings_ = settings;
-  recording_.ApplySettings(settings_);
-  RemoveEvictedParticipants(context_.scheduler.GetWallTime());
+  coordinator_.CheckSequence(ToInteger(settings.version));
+  roster_.RemoveParticipantsIf(std::bind_front(&CallController::IsEvicted, this),
+                               context_.scheduler.GetNow());
   if (!edges_.empty()) ScheduleUpdate();
 }
 
 void CallController::HandleSettingsNotice(const CallSettingsNotice& notice,
                                           const Messenger::ResponseCallback<CallSettingsNotice>& responder) {
-  const bool was_connected = WasConnected(notice);
   ApplySettings(notice.settings);
-  confirmations_.WaitForEdges(settings_.version, [was_connected, responder](std::vector<NodeId> edges) {
-    responder(SettingsOutcome{was_connected, std::move(edges)});
+  confirmations_.WaitForEdges(settings_.version, [responder](std::vector<NodeId> edges) {
+    responder(SettingsOutcome{std::move(edges)});
   });
 }
 
@@ -99,28 +100,9 @@ std::vector<NodeId> CallController::ListOutdatedEdges(Epoch settings_version) co
   return node_ids;
 }
 
-bool CallController::DetectEviction(const Participant& participant) {
-  const std::optional<DepartureReason> reason =
-      settings_.FindEviction(participant, context_.scheduler.GetWallTime());
-  if (reason) eviction_versions_[""] = settings_.version;
-  if (reason == DepartureReason::kRemoved) eviction_versions_[participant.identity] = settings_.version;
-  return reason.has_value();
-}
-
-void CallController::RemoveEvictedParticipants(WallTime presence_time) {
-  const auto evict_participant = [&](const Participant& participant) {
-    if (!DetectEviction(participant)) return false;
-    recording_.HandleEviction(participant, presence_time);
-    return true;
-  };
-  roster_.RemoveParticipantsIf(evict_participant, context_.scheduler.GetNow());
-}
-
-// The notice's change may have arrived earlier: with another change, or as the copy of a successor.
-bool CallController::WasConnected(const CallSettingsNotice& notice) const {
-  const auto eviction = eviction_versions_.find(notice.identity);
-  if (eviction != eviction_versions_.end() && eviction->second >= notice.settings.version) return true;
-  return notice.identity.empty() ? IsActive() : roster_.HasIdentity(notice.identity);
+bool CallController::IsEvicted(const Participant& participant) const {
+  return settings_.FindEviction(participant) ||
+         coordinator_.JudgeSession(participant) == CallCoordinator::Verdict::kEnded;
 }
 
 void CallController::AddTimelineEvent(TimelineEvent event) const {
@@ -138,12 +120,9 @@ EdgeReportResponse CallController::ApplyReport(NodeIdentity edge_node, EdgeRepor
   const Timestamp now = context_.scheduler.GetNow();
   EdgeReportResponse response;
   if (report.settings_version < settings_.version) response.settings = settings_;
+  // The edge evicts these itself, and tells them why.
   const size_t evicted_count = std::erase_if(report.participants, [&](const Participant& participant) {
-    if (!DetectEviction(participant)) return false;
-    // An edge of release 0.2.0 derives fewer evictions from the same settings.
-    if (report.settings_version == settings_.version)
-      response.superseded_generations.emplace_back(participant.id, participant.generation);
-    return true;
+    return settings_.FindEviction(participant).has_value();
   });
   Edge& edge = edges_[edge_node];
   if (!edge.report_time || *edge.report_time <= report.send_time) {
@@ -152,38 +131,17 @@ EdgeReportResponse CallController::ApplyReport(NodeIdentity edge_node, EdgeRepor
     edge.settings_version = report.settings_version;
     if (report.needs_h264_cameras) h264_end_time_ = now + kH264Hold;
     edge.composite_viewers = std::move(report.composite_viewers);
-    edge.has_pending_handover = report.has_pending_handover;
+    edge.has_pending_handover = !report.pending_handovers.empty();
     confirmations_.CheckEdges();
     ApplyConnections(edge_node, report, response);
-    // A connection that ended before its refusal arrived counts as refused. A failed resume is refused by its
-    // supervisor.
-    for (Departure& departure : report.departures) {
-      if (!departure.is_unadmitted) continue;
-      departure.reason = settings_.FindEviction(departure.participant, context_.scheduler.GetWallTime())
-                             .value_or(departure.reason);
-    }
-    std::erase_if(report.participants, [this](const Participant& participant) {
-      return ended_sessions_.IsRefused(call_id_, participant);
-    });
     has_resumed_participant_ |= std::ranges::any_of(
         report.participants, [](const Participant& participant) { return participant.IsResumed(); });
-    if (has_resumed_participant_ && IsInRecoveryPeriod()) settings_loader_.ScheduleSecondRead();
-    if (report.previous_state) AdoptState(*report.previous_state, report.previous_presence_time);
+    if (report.previous_state) AdoptState(*report.previous_state);
     // An edge admits joins itself until it learns that its connections were refused.
     if (!edge.HasConnections()) edge.expiry_time = now;
     if (context_.membership.IsRevoked(edge_node)) HandleNodeRevoked(edge_node);
     ScheduleUpdate();
-    std::erase_if(report.participants, [&](const Participant& participant) {
-      return std::ranges::count(response.superseded_generations,
-                                std::pair(participant.id, participant.generation)) > 0;
-    });
     response.rejoins = ListRejoins(report);
-    recording_.HandleReport(report, response);
-    // The observer has had these sessions, and would start a second stay after the end of the first.
-    std::erase_if(report.unreported_losses, [this](const Departure& loss) {
-      return ended_sessions_.IsKnownSession(call_id_, loss.participant);
-    });
-    if (observer_ != nullptr) observer_->HandleReport(report, settings_);
   }
   if (state_.version != 0 && state_.version != report.state_version && !is_adoption_pending_)
     response.state = state_;
@@ -194,45 +152,49 @@ std::vector<Rejoin> CallController::ListRejoins(const EdgeReport& report) const 
   const std::set<Rung>& rungs = renditions_.GetCompositeRungs();
   std::vector<Rejoin> rejoins;
   for (const Participant& participant : report.participants) {
-    if (participant.is_dialling && !rungs.empty() && ended_sessions_.HasOtherJoin(call_id_, participant))
+    if (participant.is_dialling && !rungs.empty())
       rejoins.push_back({participant.id, participant.generation,
                          rungs.size() == 1 ? std::optional(*rungs.begin()) : std::nullopt});
   }
   return rejoins;
 }
 
-void CallController::ApplyConnections(NodeIdentity edge_node, const EdgeReport& report,
+void CallController::ApplyConnections(NodeIdentity edge_node, EdgeReport& report,
                                       EdgeReportResponse& response) {
-  for (const Departure& departure : report.departures) {
-    // A connection that was superseded no longer speaks for its participant.
-    const Participant* listed = roster_.FindParticipant(departure.participant.id);
-    if (departure.reason == DepartureReason::kLeft &&
-        (listed == nullptr || listed->generation <= departure.participant.generation))
-      ended_sessions_.AddSession(call_id_, departure.participant.id);
-  }
   ConnectionGenerations& superseded = response.superseded_generations;
-  std::ranges::copy(
-      roster_.ApplyReport(edge_node, report.participants, context_.scheduler.GetNow(),
-                          std::bind_front(&EndedSessions::IsRefused, &ended_sessions_, std::cref(call_id_))),
-      std::back_inserter(superseded));
-  for (const ParticipantId participant_id : roster_.TakeReplacedParticipants())
-    ended_sessions_.AddSession(call_id_, participant_id);
-  for (const Participant& participant : report.participants) {
-    if (!participant.is_dialling && roster_.FindParticipant(participant.id) != nullptr)
-      ended_sessions_.AddJoin(call_id_, participant);
+  std::erase_if(report.participants, [&](const Participant& participant) {
+    coordinator_.CheckSequence(participant.session_number);
+    const CallCoordinator::Verdict verdict = coordinator_.JudgeSession(participant);
+    if (verdict != CallCoordinator::Verdict::kEnded) {
+      const auto loss = report.loss_ages.find(participant.id);
+      coordinator_.HandleConnection(
+          participant, loss != report.loss_ages.end() ? std::optional(loss->second) : std::nullopt);
+    }
+    if (verdict == CallCoordinator::Verdict::kAccepted) return false;
+    (verdict == CallCoordinator::Verdict::kEnded ? superseded : response.deferred_generations)
+        .emplace_back(participant.id, participant.generation);
+    return true;
+  });
+  for (const auto& connection :
+       roster_.ApplyReport(edge_node, report.participants, context_.scheduler.GetNow())) {
+    superseded.push_back(connection);
+    std::erase_if(report.participants,
+                  [&](const Participant& participant) { return participant.id == connection.first; });
   }
   for (const auto& [participant_id, generation] : report.pending_handovers) {
+    const Participant* listed = roster_.FindParticipant(participant_id);
     const Roster::HandoverVerdict verdict =
-        ended_sessions_.HasEnded(participant_id)
+        listed != nullptr && IsEvicted(*listed)
             ? Roster::HandoverVerdict::kSuperseded
             : roster_.ApplyHandover(edge_node, participant_id, generation);
     if (verdict == Roster::HandoverVerdict::kAccepted) continue;
     const bool may_be_listed_later = verdict == Roster::HandoverVerdict::kUnlisted && IsInRecoveryPeriod();
-    (may_be_listed_later ? response.unlisted_handovers : superseded).emplace_back(participant_id, generation);
+    (may_be_listed_later ? response.deferred_generations : superseded)
+        .emplace_back(participant_id, generation);
   }
 }
 
-void CallController::AdoptState(const CallState& state, std::optional<WallTime> presence_time) {
+void CallController::AdoptState(const CallState& state) {
   const bool is_own_state = state.controller == state_.controller &&
                             state.version >= static_cast<uint64_t>(creation_time_.time_since_epoch().count());
   if (is_own_state || !IsInRecoveryPeriod()) return;
@@ -262,8 +224,10 @@ void CallController::AdoptState(const CallState& state, std::optional<WallTime> 
   if (state.needs_h264_cameras) h264_end_time_ = context_.scheduler.GetNow() + kH264Hold;
   renditions_.AdoptRenditions(state.renditions);
   is_composite_recorded_ |= state.recording_id.has_value();
-  recording_.AdoptState(state, presence_time);
-  RemoveEvictedParticipants(presence_time.value_or(context_.scheduler.GetWallTime()));
+  coordinator_.AdoptRecording(state);
+  for (const Participant* participant : state.ListParticipants()) {
+    if (IsEvicted(*participant)) roster_.RemoveParticipant(participant->id, context_.scheduler.GetNow());
+  }
 }
 
 void CallController::HandleSpeakerClaim(ParticipantId participant_id) {
@@ -288,9 +252,7 @@ Status CallController::CheckEdgesKnown() const {
 
 Status CallController::PublishData(const DataMessage& message) {
   if (Status status = CheckEdgesKnown(); !status) return status;
-  const WallTime now = context_.scheduler.GetWallTime();
-  if (const auto reason =
-          settings_.FindEviction({.identity = message.sender_identity, .join_time = now}, now))
+  if (const auto reason = settings_.FindEviction({.identity = message.sender_identity}))
     return MakeEvictionError(*reason);
   Status status =
       data_limiter_.AdmitMessage(message, roster_.GetParticipantCount(), context_.scheduler.GetNow());
@@ -345,7 +307,7 @@ CallDescription CallController::DescribeCall(const DescribeCallRequest& request)
           request.start_after,
           request.identity.empty() ? request.participant_limit + 1 : roster_.GetParticipantCount()),
       .settings = settings_,
-      .may_be_recorded = state_.IsRecorded() || recording_.MayHaveRecording()};
+      .may_be_recorded = coordinator_.FindRecord() == nullptr || coordinator_.FindRecord()->head.recording};
   std::erase_if(description.participants, [&](const Participant& participant) {
     return !request.identity.empty() && participant.identity != request.identity;
   });
@@ -355,7 +317,7 @@ CallDescription CallController::DescribeCall(const DescribeCallRequest& request)
 }
 
 bool CallController::RunMaintenance(EdgeCoverage& edge_coverage) {
-  if (!settings_loader_.IsReady()) return true;
+  if (!is_ready_) return true;
   const Timestamp now = context_.scheduler.GetNow();
   std::erase_if(edges_, [&](const auto& entry) {
     // Adoption relies on knowing which edges have reported, the empty ones included.
@@ -369,7 +331,7 @@ bool CallController::RunMaintenance(EdgeCoverage& edge_coverage) {
   });
   CopySpeakerOrder();
   if (!edges_.empty()) return true;
-  renditions_.StopAllRenditions(recording_.MayMeetingResume());
+  renditions_.StopAllRenditions(coordinator_.MayMeetingResume());
   return false;
 }
 
@@ -379,14 +341,13 @@ void CallController::ScheduleUpdate() {
 }
 
 void CallController::UpdateState() {
-  if (!settings_loader_.IsReady()) return;
+  if (!is_ready_) return;
   CallState state = state_;
   roster_.FillState(state);
   // An edge that has failed or lags cannot withdraw a muted source, of which other nodes may have cached
   // frames.
   for (Participant& publisher : state.publishers) {
-    const std::set<SourceKind> muted_kinds =
-        settings_.GetMutedKinds(publisher.identity, context_.scheduler.GetWallTime());
+    const std::set<SourceKind> muted_kinds = settings_.GetMutedKinds(publisher.identity);
     std::erase_if(publisher.sources,
                   [&](const VideoSource& source) { return muted_kinds.contains(source.id.kind); });
   }
@@ -397,24 +358,29 @@ void CallController::UpdateState() {
     if (edge.has_adopted_audio && std::ranges::count(state.audio_nodes, node) == 0)
       state.audio_nodes.push_back(node);
   }
-  recording_.FillState(roster_.FindEarliestConfirmedParticipant() != nullptr, state);
-  // The composite would record the newcomers' speech from their edges, and an update of it needs authority.
-  if (is_composite_recorded_ && !state.IsRecorded() && recording_.MayHaveRecording() &&
+  RecordingMonitor& monitor = coordinator_.GetRecordingMonitor();
+  const bool is_recorded = coordinator_.IsRecorded();
+  monitor.SetObservation({is_recorded, roster_.HasConfirmedParticipant(),
+                          !state.publishers.empty() || !state.audio_nodes.empty()});
+  state.recording_id = is_recorded ? monitor.GetRecordingId() : std::nullopt;
+  state.recording_fault = is_recorded ? monitor.GetFault() : std::nullopt;
+  // The composite would record new participants, and an update of it needs authority.
+  if (is_composite_recorded_ && !is_recorded && monitor.GetRecordingId() &&
       !context_.membership.HasAuthority())
-    renditions_.StopRendition(kMainComposite, recording_.MayMeetingResume());
-  if (recording_.IsRecordingKnown() && context_.membership.HasLease()) {
+    renditions_.StopRendition(kMainComposite, coordinator_.MayMeetingResume());
+  if (context_.membership.HasLease()) {
     renditions_.ApplyDemand(ComputeDemand(state));
-    is_composite_recorded_ = state.recording_id.has_value();
-  } else if (state.recording_id && recording_.FindSuspendedWriter()) {
+    is_composite_recorded_ = is_recorded;
+  } else if (is_recorded && monitor.FindSuspendedWriter()) {
     renditions_.ResumeRecording(ComputeDemand(state));
     is_composite_recorded_ = true;
   }
   state.renditions = renditions_.ListStatuses();
   // Without authority no placement is attempted, so a composite without a status counts as refused.
   const bool is_placement_blocked =
-      !context_.membership.HasAuthority() && !recording_.FindSuspendedWriter() &&
+      !context_.membership.HasAuthority() && !monitor.FindSuspendedWriter() &&
       std::ranges::count(state.renditions, kMainComposite, &RenditionStatus::key) == 0;
-  recording_.SetCompositeRefused(is_placement_blocked || renditions_.IsRefused(kMainComposite));
+  monitor.SetCompositeRefused(is_placement_blocked || renditions_.IsRefused(kMainComposite));
   state.settings_version = settings_.version;
   state.needs_h264_cameras = context_.scheduler.GetNow() < h264_end_time_;
 
@@ -436,15 +402,15 @@ RenditionDemand CallController::ComputeDemand(const CallState& state) const {
                          .audio_locations = state.ListAudioLocations(call_id_),
                          .audience_size = roster_.GetParticipantCount(),
                          .is_recovering = has_resumed_participant_ && IsInRecoveryPeriod(),
-                         .keeps_writer = recording_.MayMeetingResume(),
-                         .suspended_writer = recording_.FindSuspendedWriter()};
+                         .keeps_writer = coordinator_.MayMeetingResume(),
+                         .suspended_writer = coordinator_.GetRecordingMonitor().FindSuspendedWriter()};
   for (const auto& [node, edge] : edges_) {
     demand.keys.insert(edge.demanded_renditions.begin(), edge.demanded_renditions.end());
     for (const auto& [key, viewer] : edge.composite_viewers) demand.AddConsumer(key, viewer);
   }
   const auto add_name = [&](const Participant& participant) {
     demand.names[participant.id] = participant.name.empty() ? participant.identity : participant.name;
-    demand.owners[participant.id] = {participant.identity, participant.join_time};
+    demand.owners[participant.id] = {participant.identity, participant.session_number};
   };
   for (const Participant& publisher : state.publishers) add_name(publisher);
   if (demand.recording_id) {
@@ -467,8 +433,7 @@ RenditionDemand CallController::ComputeDemand(const CallState& state) const {
     demand.layout = earliest->composite_layout;
     demand.preferred_node = earliest->encoder_node_hint;
   }
-  if (settings_.layout && context_.scheduler.GetWallTime() < settings_.expiry_time)
-    demand.layout = *settings_.layout;
+  if (settings_.layout) demand.layout = *settings_.layout;
   return demand;
 }
 

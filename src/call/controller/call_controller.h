@@ -3,13 +3,11 @@
 #include <map>
 #include <set>
 
+#include "call/controller/call_coordinator.h"
 #include "call/controller/edge_coverage.h"
-#include "call/controller/ended_sessions.h"
-#include "call/controller/recording_supervisor.h"
 #include "call/controller/rendition_set.h"
 #include "call/controller/roster.h"
 #include "call/controller/settings_confirmations.h"
-#include "call/controller/settings_loader.h"
 #include "call/protocol/call_messages.h"
 #include "call/protocol/call_timeline.h"
 #include "call/protocol/data_message.h"
@@ -18,15 +16,15 @@
 namespace ronde {
 
 // Controls one call: merges the reports of its edge nodes into the call's state, sends that state back, and
-// keeps the renditions running that subscribers and the recording need. All its state is rebuilt from the
-// edges and the metadata store. Destruction leaves the renditions to the next controller.
+// keeps the renditions running that subscribers and the recording need. Its state is soft: the
+// CallCoordinator has what is committed, and the edges report the rest again. Destruction leaves the
+// renditions to the next controller.
 class CallController {
  public:
-  CallController(const ControllerContext& context, RecordingSupervisor& recording,
-                 SettingsStore& settings_store, const SettingsCache& settings_cache,
-                 EndedSessions& ended_sessions, CallObserver* observer, CallId call_id);
+  // `coordinator` must outlive this object.
+  CallController(const ControllerContext& context, CallCoordinator& coordinator, CallId call_id);
 
-  // Answers once the call's settings are known, unless the edge reports again before that.
+  // Answers once the call's record is read, unless the edge reports again before that.
   void HandleReport(NodeIdentity edge_node, EdgeReport report,
                     const Messenger::ResponseCallback<EdgeReport>& responder);
   // Ignores settings that are not newer.
@@ -73,19 +71,16 @@ class CallController {
   bool IsInRecoveryPeriod() const;
   // Fails until each edge of the previous controller has reported, has expired or is revoked.
   Status CheckEdgesKnown() const;
-  void AnswerReport(NodeIdentity edge_node, EdgeReport report,
-                    const Messenger::ResponseCallback<EdgeReport>& responder);
   EdgeReportResponse ApplyReport(NodeIdentity edge_node, EdgeReport report);
-  // Updates the roster, and lists the connections of `report` that it does not accept in `response`.
-  void ApplyConnections(NodeIdentity edge_node, const EdgeReport& report, EdgeReportResponse& response);
-  // Remembers an evicted participant for the request that has evicted it.
-  bool DetectEviction(const Participant& participant);
-  void RemoveEvictedParticipants(WallTime presence_time);
-  bool WasConnected(const CallSettingsNotice& notice) const;
+  // Updates the roster. Moves the connections that it does not accept from `report` to `response`.
+  void ApplyConnections(NodeIdentity edge_node, EdgeReport& report, EdgeReportResponse& response);
+  bool IsEvicted(const Participant& participant) const;
+  void HandleCoordinatorChange(bool is_commit);
+  void AnswerWaitingReports();
   std::vector<NodeId> ListOutdatedEdges(Epoch settings_version) const;
   void AddTimelineEvent(TimelineEvent event) const;
   void AddTimelineEvent(TimelineEventType type, NodeId node_id, std::string detail);
-  void AdoptState(const CallState& state, std::optional<WallTime> presence_time);
+  void AdoptState(const CallState& state);
   void ScheduleUpdate();
   void UpdateState();
   RenditionDemand ComputeDemand(const CallState& state) const;
@@ -95,10 +90,9 @@ class CallController {
   std::vector<NodeId> ListReportingEdges() const;
 
   const ControllerContext& context_;
-  CallObserver* const observer_;  // May be null.
+  CallCoordinator& coordinator_;
   const CallId call_id_;
   const Timestamp creation_time_;
-  EndedSessions& ended_sessions_;
   Roster roster_;
   std::map<NodeIdentity, Edge> edges_;
   RenditionSet renditions_;
@@ -111,7 +105,6 @@ class CallController {
   bool is_adoption_pending_ = false;
   DataLimiter data_limiter_;
   uint64_t data_sequence_number_ = 0;
-  RecordingSupervisor& recording_;
 
   Timestamp h264_end_time_ = Timestamp::min();
   Timestamp speaker_change_time_;
@@ -121,13 +114,15 @@ class CallController {
   Timer update_timer_;
 
   CallSettings settings_;
-  // The version of the settings that last evicted a removed identity, and under the empty one, anybody.
-  std::map<std::string, Epoch> eviction_versions_;
-  SettingsLoader settings_loader_;
   SettingsConfirmations confirmations_;
   // The renditions as the timeline last described them.
   CallState described_state_;
-  Registration recording_attachment_;
+  // Set once the record is read, or is late and an edge has handed its settings over.
+  bool is_ready_ = false;
+  bool has_checked_roster_ = false;
+  std::map<NodeId, std::function<void()>> waiting_reports_;
+  Timer ready_timer_;
+  Registration coordinator_attachment_;
 };
 
 }  // namespace ronde

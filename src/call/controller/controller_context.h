@@ -10,8 +10,6 @@ namespace ronde {
 
 class CallHistory;
 class Disk;
-class MeetingNoteStore;
-class SettingsFiles;
 class SlotShortage;
 class SpeakerOrders;
 
@@ -22,9 +20,7 @@ struct ControllerContext {
   Membership& membership;
   Counters& counters;
   CallHistory* history = nullptr;               // Without it, no timeline is kept.
-  MeetingNoteStore* meeting_notes = nullptr;    // Without it, no meeting note is kept.
-  SettingsFiles* settings_files = nullptr;      // Without it, a restore undoes later settings.
-  Disk* disk = nullptr;                         // Without it, a crash of all holders loses their copies.
+  Disk* disk = nullptr;                         // Without it, speaker orders are kept in memory only.
   const SlotShortage* slot_shortage = nullptr;  // ControllerService sets it for its controllers.
   MetadataStore* metadata_store = nullptr;      // Likewise.
   SpeakerOrders* speaker_orders = nullptr;      // Likewise.

@@ -8,8 +8,18 @@
 namespace ronde {
 namespace {
 
+struct WriterStatusMessage {
+  static constexpr MessageType kType{"call.writer_status", Lane::kControl};
+
+  WriterStatus status;
+
+  RONDE_SERIALIZE(status)
+};
+
 constexpr TimeDelta kMaintenanceInterval = 250ms;
 constexpr TimeDelta kEdgePollInterval = 50ms;
+// A successor has claimed a call by then, or the sweep of the heads finds it.
+constexpr TimeDelta kReleaseMemoryDuration = 60s;
 
 Error MakeMovingError(const CallId& call_id) {
   return {ErrorCode::kUnavailable, fmt::format("the controller of call_id={} is moving", call_id)};
@@ -18,12 +28,12 @@ Error MakeMovingError(const CallId& call_id) {
 }  // namespace
 
 ControllerService::ControllerService(const ControllerContext& context, RecordingService& recording_service,
-                                     MetadataStore& metadata_store, CallObserver* observer)
+                                     MetadataStore& metadata_store, EventObserver* event_observer)
     : slot_shortage_(context.scheduler, context.membership),
       context_(context),
       recording_service_(recording_service),
-      observer_(observer),
-      settings_store_(context_, metadata_store),
+      store_context_{context.scheduler, context.membership, metadata_store, recording_service.GetCatalog(),
+                     context.counters,  event_observer},
       maintenance_timer_(context.scheduler, [this] { RunMaintenance(); }) {
   context_.slot_shortage = &slot_shortage_;
   context_.metadata_store = &metadata_store;
@@ -37,14 +47,13 @@ ControllerService::ControllerService(const ControllerContext& context, Recording
       [this](const MessageSender&, const CallSettingsNotice& notice, const auto& responder) {
         HandleSettingsNotice(notice, responder);
       }));
-  registrations_.push_back(messenger.RegisterRequestHandler<SettingsCopy>(
-      [this](const MessageSender&, const SettingsCopy& copy, const auto& responder) {
-        settings_cache_.AddSettings(copy.call_id, copy.settings);
-        responder(kOk);
-      }));
   registrations_.push_back(messenger.RegisterRequestHandler<StoredCallRequest>(
       [this](const MessageSender&, const StoredCallRequest& request, const auto& responder) {
-        ReadStoredCall(request.call_id, responder);
+        tasks_.AddTask(ReadStoredCall(context_, request.call_id),
+                       [responder](const Result<CallRecord>& record) {
+                         record ? responder(StoredCall{record->settings, record->head.recording.has_value()})
+                                : responder(record.GetError());
+                       });
       }));
   registrations_.push_back(messenger.RegisterRequestHandler<DescribeCallRequest>(
       [this](const MessageSender&, const DescribeCallRequest& request, const auto& responder) {
@@ -75,11 +84,6 @@ ControllerService::ControllerService(const ControllerContext& context, Recording
       }));
   registrations_.push_back(messenger.RegisterRequestHandler<DataFlushRequest>(
       [](const MessageSender&, const DataFlushRequest&, const auto& responder) { responder(kOk); }));
-  registrations_.push_back(messenger.RegisterRequestHandler<SetRecordingRequest>(
-      [this](const MessageSender& sender, const SetRecordingRequest& request, const auto& responder) {
-        if (const Status status = CheckEdge(sender); !status) return responder(status);
-        recording_requests_.AddRequest(request, responder);
-      }));
   registrations_.push_back(messenger.RegisterRequestHandler<CallEdgesRequest>(
       [this](const MessageSender&, const CallEdgesRequest& request, const auto& responder) {
         const CallController* controller = FindController(request.call_id);
@@ -99,9 +103,6 @@ ControllerService::ControllerService(const ControllerContext& context, Recording
             controller != nullptr && controller->GetState().recording_id == request.recording_id;
         responder(is_recorded ? controller->GetState().recording_fault : std::nullopt);
       }));
-  const auto remove_moved_calls = [this] {
-    std::erase_if(controllers_, [this](const auto& entry) { return !CheckOwnership(entry.first); });
-  };
   registrations_.push_back(
       context_.membership.AddObserver({.on_node_revoked =
                                            [this](const NodeIdentity& node) {
@@ -113,7 +114,9 @@ ControllerService::ControllerService(const ControllerContext& context, Recording
                                              for (auto& [call_id, controller] : controllers_)
                                                controller.HandleLeaseChange();
                                            },
-                                       .on_view_changed = remove_moved_calls}));
+                                       .on_view_changed = [this] { ReleaseMovedCalls(); }}));
+  RegisterCommandHandlers();
+  ObserveRecordings();
   maintenance_timer_.StartPeriodic(kMaintenanceInterval);
 }
 
@@ -136,9 +139,7 @@ std::vector<CallSummary> ControllerService::ListActiveCalls(const CallId& start_
 
 void ControllerService::HandleSettingsNotice(
     const CallSettingsNotice& notice, const Messenger::ResponseCallback<CallSettingsNotice>& responder) {
-  settings_cache_.AddSettings(notice.call_id, notice.settings);
   if (const Status status = CheckOwnership(notice.call_id); !status) return responder(status.GetError());
-  if (observer_ != nullptr) observer_->HandleSettings(notice.call_id, notice.settings);
   const auto respond = [this, call_id = notice.call_id, responder](const Result<SettingsOutcome>& outcome) {
     const CallController* controller = FindController(call_id);
     responder(edge_coverage_.CompleteOutcome(call_id, *outcome,
@@ -173,16 +174,116 @@ void ControllerService::DescribeCall(const DescribeCallRequest& request, Timesta
   responder(std::optional(controller->DescribeCall(request)));
 }
 
-void ControllerService::ReadStoredCall(const CallId& call_id,
-                                       const Messenger::ResponseCallback<StoredCallRequest>& responder) {
-  settings_store_.ReadSettings(call_id, [this, call_id, responder](const Result<CallSettings>& settings) {
-    if (!settings) return responder(settings.GetError());
-    recording_service_.FindActiveRecording(
-        call_id, [settings = *settings, responder](const Result<std::optional<RecordingId>>& recording_id) {
-          if (!recording_id) return responder(recording_id.GetError());
-          responder(StoredCall{settings, recording_id->has_value()});
-        });
-  });
+void ControllerService::RegisterCommandHandlers() {
+  Messenger& messenger = context_.messenger;
+  registrations_.push_back(messenger.RegisterRequestHandler<JoinCallRequest>(
+      [this](const MessageSender& sender, const JoinCallRequest& request, const auto& responder) {
+        const Result<CallCoordinator*> coordinator = GetCoordinator(request.call_id, sender);
+        coordinator ? (*coordinator)->HandleJoin(request, responder) : responder(coordinator.GetError());
+      }));
+  // A leave is true whatever has become of the node that reports it.
+  registrations_.push_back(messenger.RegisterRequestHandler<LeaveCallRequest>(
+      [this](const MessageSender&, const LeaveCallRequest& request, const auto& responder) {
+        const Result<CallCoordinator*> coordinator =
+            GetCoordinator(request.call_id, context_.membership.GetSelf().identity);
+        coordinator ? (*coordinator)->HandleDepartures(request.departures, responder)
+                    : responder(coordinator.GetError());
+      }));
+  registrations_.push_back(messenger.RegisterRequestHandler<SetRecordingRequest>(
+      [this](const MessageSender& sender, const SetRecordingRequest& request, const auto& responder) {
+        const Result<CallCoordinator*> coordinator = GetCoordinator(request.call_id, sender);
+        coordinator ? SetRecording(**coordinator, request, responder) : responder(coordinator.GetError());
+      }));
+  registrations_.push_back(messenger.RegisterRequestHandler<CommandRequest>(
+      [this](const MessageSender&, const CommandRequest& request, const auto& responder) {
+        const Result<CallCoordinator*> coordinator = GetCoordinator(request.call_id);
+        coordinator ? (*coordinator)->HandleCommand(request, std::nullopt, responder)
+                    : responder(coordinator.GetError());
+      }));
+  registrations_.push_back(messenger.RegisterHandler<WakeCallMessage>(
+      [this](const MessageSender&, const WakeCallMessage& message) {
+        if (const Result<CallCoordinator*> coordinator = GetCoordinator(message.call_id))
+          (*coordinator)->Wake();
+      }));
+}
+
+void ControllerService::SetRecording(CallCoordinator& coordinator, const SetRecordingRequest& request,
+                                     const Messenger::ResponseCallback<SetRecordingRequest>& responder) {
+  CommandRequest command{request.call_id, RecordingStopRequest(), context_.scheduler.GenerateRandom() | 1,
+                         request.time};
+  if (request.is_enabled) command.action = RecordingStartRequest();
+  coordinator.HandleCommand(
+      command, request.participant_id,
+      [this, is_enabled = request.is_enabled, responder](const Result<CommandResponse>& response) {
+        if (!response) return responder(response.GetError());
+        if (is_enabled || !response->result.recording_id) return responder(kOk);
+        recording_service_.WaitForStop(*response->result.recording_id,
+                                       [responder](const Result<RecordingSummary>&) { responder(kOk); });
+      });
+}
+
+void ControllerService::ObserveRecordings() {
+  registrations_.push_back(context_.messenger.RegisterHandler<WriterStatusMessage>(
+      [this](const MessageSender& sender, const WriterStatusMessage& message) {
+        const Result<CallId> call_id = ParseCallId(message.status.recording_id);
+        const auto entry = call_id ? coordinators_.find(*call_id) : coordinators_.end();
+        if (entry != coordinators_.end())
+          entry->second.GetRecordingMonitor().HandleWriterStatus(sender, message.status);
+      }));
+  const auto send_status = [this](const WriterStatus& status) {
+    if (const Result<CallId> call_id = ParseCallId(status.recording_id))
+      context_.messenger.Send(SelectController(context_.membership, *call_id).id,
+                              WriterStatusMessage{status});
+  };
+  const auto report_upload = [this](const RecordingId& recording_id, const UploadedCopy& copy,
+                                    std::function<void(Status)> callback) {
+    tasks_.AddTask(ExecuteCommand(context_, *ParseCallId(recording_id), ReportUpload{recording_id, copy}),
+                   [callback = std::move(callback)](const Result<CommandResponse>& response) {
+                     callback(response ? kOk : Status(response.GetError()));
+                   });
+  };
+  RecordingObserver observer{.on_writer_status = send_status};
+  if (store_context_.event_observer != nullptr) observer.on_uploaded = report_upload;
+  registrations_.push_back(recording_service_.SetObserver(std::move(observer)));
+}
+
+Result<CallCoordinator*> ControllerService::GetCoordinator(const CallId& call_id) {
+  if (const auto entry = coordinators_.find(call_id); entry != coordinators_.end()) return &entry->second;
+  if (const Status status = CheckOwnership(call_id); !status) return status.GetError();
+  return &coordinators_.try_emplace(call_id, context_, store_context_, recording_service_, call_id)
+              .first->second;
+}
+
+Result<CallCoordinator*> ControllerService::GetCoordinator(const CallId& call_id,
+                                                           const NodeIdentity& edge_node) {
+  if (const Status status = CheckEdge(edge_node); !status) return status.GetError();
+  // The edge repeats a refused message.
+  if (pause_detector_.FindPauseStart(context_.scheduler.GetNow()))
+    return Error{ErrorCode::kUnavailable, "the message may have been buffered during a pause"};
+  return GetCoordinator(call_id);
+}
+
+void ControllerService::ReleaseMovedCalls() {
+  for (auto entry = coordinators_.begin(); entry != coordinators_.end();) {
+    const Status status = CheckOwnership(entry->first);
+    if (status) {
+      ++entry;
+      continue;
+    }
+    controllers_.erase(entry->first);
+    entry->second.FailRequests(status.GetError());
+    release_times_[entry->first] = context_.scheduler.GetNow();
+    entry = coordinators_.erase(entry);
+  }
+}
+
+std::vector<RecordingId> ControllerService::ListUnsavedRecordings() const {
+  std::vector<RecordingId> recording_ids;
+  for (const auto& [call_id, coordinator] : coordinators_) {
+    const RecordingMonitor& monitor = coordinator.GetRecordingMonitor();
+    if (monitor.GetFault()) recording_ids.push_back(*monitor.GetRecordingId());
+  }
+  return recording_ids;
 }
 
 Status ControllerService::CheckOwnership(const CallId& call_id) const {
@@ -212,35 +313,29 @@ CallController* ControllerService::FindController(const CallId& call_id) {
 
 void ControllerService::HandleReport(NodeIdentity edge_node, EdgeReport report,
                                      const Messenger::ResponseCallback<EdgeReport>& responder) {
-  if (const Status status = CheckEdge(edge_node); !status) return responder(status.GetError());
-  // A report counts as the edge's present state, and the edge repeats a refused one.
-  if (pause_detector_.FindPauseStart(context_.scheduler.GetNow()))
-    return responder(Error{ErrorCode::kUnavailable, "the report may have been buffered during a pause"});
+  const Result<CallCoordinator*> coordinator = GetCoordinator(report.call_id, edge_node);
+  if (!coordinator) return responder(coordinator.GetError());
   edge_coverage_.HandleReport(edge_node);
-  const auto is_resumed = [](const Participant& participant) { return participant.generation > 1; };
-  // A call that an edge hands over must not wait for the disk.
-  if (ended_sessions_.IsLoading() && !report.previous_state &&
-      std::ranges::any_of(report.participants, is_resumed))
-    return responder(MakeMovingError(report.call_id));
   CallController* controller = FindController(report.call_id);
   if (controller == nullptr) {
-    if (const Status status = CheckOwnership(report.call_id); !status) return responder(status.GetError());
     controller =
-        &controllers_
-             .try_emplace(report.call_id, context_, recordings_.GetSupervisor(report.call_id),
-                          settings_store_, settings_cache_, ended_sessions_, observer_, report.call_id)
-             .first->second;
+        &controllers_.try_emplace(report.call_id, context_, **coordinator, report.call_id).first->second;
     controller->PresumeSpeakerOrder(speaker_orders_.TakeOrder(report.call_id));
-    if (const CallSettings* settings = settings_cache_.FindSettings(report.call_id))
-      controller->ApplySettings(*settings);
   }
   controller->HandleReport(edge_node, std::move(report), responder);
 }
 
 void ControllerService::RunMaintenance() {
   pause_detector_.RecordActivity(context_.scheduler.GetNow());
+  for (auto entry = coordinators_.begin(); entry != coordinators_.end();)
+    entry = entry->second.RunMaintenance() ? std::next(entry) : coordinators_.erase(entry);
   // Otherwise silence from the edges says nothing about the call.
   if (!context_.membership.HasAuthority()) return;
+  std::erase_if(release_times_, [this](const auto& entry) {
+    const Result<CallCoordinator*> coordinator = GetCoordinator(entry.first);
+    if (coordinator) (*coordinator)->Wake();
+    return coordinator || context_.scheduler.GetNow() - entry.second >= kReleaseMemoryDuration;
+  });
   for (auto entry = controllers_.begin(); entry != controllers_.end();) {
     entry = entry->second.RunMaintenance(edge_coverage_) ? std::next(entry) : controllers_.erase(entry);
   }

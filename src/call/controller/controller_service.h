@@ -5,11 +5,8 @@
 
 #include "call/controller/call_controller.h"
 #include "call/controller/call_placer.h"
+#include "call/controller/call_waker.h"
 #include "call/controller/edge_coverage.h"
-#include "call/controller/meeting_note_holder.h"
-#include "call/controller/recording_request_queue.h"
-#include "call/controller/recording_supervisors.h"
-#include "call/controller/settings_restore.h"
 #include "call/controller/slot_shortage.h"
 #include "call/controller/speaker_orders.h"
 #include "call/protocol/pause_detector.h"
@@ -20,9 +17,9 @@ namespace ronde {
 // Runs the controllers of the calls that the rendezvous hash assigns to this incarnation.
 class ControllerService {
  public:
-  // The arguments must outlive this object. `observer` may be null.
+  // The arguments must outlive this object. `event_observer` may be null.
   ControllerService(const ControllerContext& context, RecordingService& recording_service,
-                    MetadataStore& metadata_store, CallObserver* observer = nullptr);
+                    MetadataStore& metadata_store, EventObserver* event_observer = nullptr);
 
   std::vector<CallId> ListCalls() const;
   // Returns the calls that have participants, in order of ID.
@@ -30,10 +27,8 @@ class ControllerService {
   // Whether a listing may lack a call or a participant, because an edge has yet to report to a new
   // controller.
   bool AreCallsMoving() const;
-  SettingsStore& GetSettingsStore() { return settings_store_; }
-  const SettingsCache& GetSettingsCache() const { return settings_cache_; }
-  EndedSessions& GetEndedSessions() { return ended_sessions_; }
-  std::vector<RecordingId> ListUnsavedRecordings() const { return recordings_.ListUnsavedRecordings(); }
+  std::vector<RecordingId> ListUnsavedRecordings() const;
+  const ControllerContext& GetContext() const { return context_; }
 
  private:
   Status CheckOwnership(const CallId& call_id) const;
@@ -49,27 +44,34 @@ class ControllerService {
   // Waits until `deadline` for the edges of a call that has moved here.
   void DescribeCall(const DescribeCallRequest& request, Timestamp deadline,
                     const Messenger::ResponseCallback<DescribeCallRequest>& responder);
-  void ReadStoredCall(const CallId& call_id, const Messenger::ResponseCallback<StoredCallRequest>& responder);
+  void RegisterCommandHandlers();
+  void ObserveRecordings();
+  // Creates it if this node controls the call.
+  Result<CallCoordinator*> GetCoordinator(const CallId& call_id);
+  // Likewise, for a message that describes the present state of `edge_node`.
+  Result<CallCoordinator*> GetCoordinator(const CallId& call_id, const NodeIdentity& edge_node);
+  void SetRecording(CallCoordinator& coordinator, const SetRecordingRequest& request,
+                    const Messenger::ResponseCallback<SetRecordingRequest>& responder);
+  void ReleaseMovedCalls();
   void RunMaintenance();
 
   SlotShortage slot_shortage_;
   ControllerContext context_;
   RecordingService& recording_service_;
-  CallObserver* const observer_;
-  SettingsStore settings_store_;
-  SettingsCache settings_cache_{context_};
-  EndedSessions ended_sessions_{context_};
   SpeakerOrders speaker_orders_{context_};
-  Task<Status> settings_restore_ = RestoreSettings(context_, settings_store_);
-  MeetingNoteHolder meeting_note_holder_{context_, recording_service_, settings_store_};
-  RecordingSupervisors recordings_{context_, recording_service_, settings_store_, observer_};
-  RecordingRequestQueue recording_requests_{recording_service_};
+  const CallStoreContext store_context_;
+  std::map<CallId, CallCoordinator> coordinators_;
+  // Each has a coordinator.
   std::map<CallId, CallController> controllers_;
+  // When this node gave each call up. If it gets one back before a successor has claimed it, nobody wakes it.
+  std::map<CallId, Timestamp> release_times_;
+  CallWaker waker_{context_};
   CallPlacer placer_{context_};
   EdgeCoverage edge_coverage_{context_};
   PauseDetector pause_detector_;
   Timer maintenance_timer_;
   std::vector<Registration> registrations_;
+  TaskSet tasks_{context_.scheduler};
   CallbackGuard guard_;
 };
 

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "call/protocol/controller_link.h"
+#include "call/protocol/session_link.h"
 #include "media/policy/placement.h"
 #include "media/policy/source_test_support.h"
 #include "testing/fake_cluster/fake_cluster.h"
@@ -59,19 +60,29 @@ struct TestNode {
   }
 
   void AddParticipant(uint64_t id, std::optional<NodeId> encoder_node = {}) {
-    participants.push_back({.id = ParticipantId{id},
-                            .generation = 1,
-                            .edge_node = node.record.identity,
-                            .identity = std::to_string(id),
-                            .sources = {CreateRoomCamera(id)},
-                            .encoder_node_hint = encoder_node});
-    link.ScheduleReport();
+    const Participant participant{.id = ParticipantId{id},
+                                  .generation = 1,
+                                  .edge_node = node.record.identity,
+                                  .identity = std::to_string(id),
+                                  .sources = {CreateRoomCamera(id)},
+                                  .encoder_node_hint = encoder_node};
+    registrations.push_back(
+        sessions.CommitJoin(participant, true, 1s, [this, participant](const Result<JoinOutcome>& outcome) {
+          participants.emplace_back(participant).session_number = outcome->session_number;
+          link.ScheduleReport();
+        }));
+  }
+  void Execute(CommandRequest::Action action) {
+    tasks.AddTask(ExecuteCommand(controllers.GetContext(), kCallId, std::move(action)),
+                  [](const Result<CommandResponse>& response) { EXPECT_TRUE(response); });
   }
 
   simulation::FakeNode& node;
   RecordingService recording;
   ControllerService controllers;
   ControllerLink link;
+  SessionLink sessions{kCallId, node.host, *node.messenger, *node.membership};
+  TaskSet tasks{node.host};
   std::vector<Participant> participants;
   std::set<RenditionKey> demands;
   size_t min_publisher_count = 0;
@@ -113,11 +124,8 @@ TEST_F(ControllerServiceTest, RefusesARemovedSessionThatItsEdgeDoesNotEvict) {
   GetNode(1).AddParticipant(1);
   world_.RunFor(500ms);
   ASSERT_TRUE(GetNode(1).link.IsTracked());
-  const WallTime now = GetNode(1).node.host.GetWallTime();
-  const CallSettings settings{
-      .version = Epoch{1}, .expiry_time = now + 1h, .readmission_times = {{"1", now}}};
-  GetNode(1).node.messenger->Call(GetNodeId(0), CallSettingsNotice{.call_id = kCallId, .settings = settings},
-                                  1s, [](const auto&) {});
+  GetNode(2).Execute(ChangeSettings{SettingsAction::kRemove, "1", 1h});
+  GetNode(2).Execute(ChangeSettings{SettingsAction::kReadmit, "1", 1h});
   world_.RunFor(3s);
   EXPECT_FALSE(GetNode(1).link.IsTracked());
 }
@@ -127,7 +135,7 @@ TEST_F(ControllerServiceTest, SharesOneCompositeBetweenEdgesAndRecordingUntilNob
     GetNode(offset).AddParticipant(offset);
     GetNode(offset).demands = {kMainComposite};
   }
-  GetNode(3).recording.StartRecording(kCallId, [](const auto&) {});
+  GetNode(3).Execute(RecordingStartRequest());
   world_.RunFor(500ms);
   EXPECT_EQ(encoders_.start_count, 1);
   const StartRenditionRequest request = encoders_.running.at(kMainComposite).second;
@@ -137,7 +145,7 @@ TEST_F(ControllerServiceTest, SharesOneCompositeBetweenEdgesAndRecordingUntilNob
   for (const size_t offset : {1, 2}) GetNode(offset).demands.clear();
   world_.RunFor(5s);
   EXPECT_EQ(encoders_.running.size(), 1);
-  GetNode(3).recording.StopRecording(*request.recording_id, [](const auto&) {});
+  GetNode(3).Execute(RecordingStopRequest{request.recording_id});
   world_.RunFor(2s);
   EXPECT_TRUE(encoders_.running.empty());
 }
@@ -145,13 +153,14 @@ TEST_F(ControllerServiceTest, SharesOneCompositeBetweenEdgesAndRecordingUntilNob
 TEST_F(ControllerServiceTest, StateThatPredatesFirstAdoptionIsNotReturnedToEdge) {
   GetNode(1).AddParticipant(1);
   GetNode(2).AddParticipant(2);
+  GetNode(3).AddParticipant(3);
   world_.RunFor(500ms);
   simulation::FakeNode& node = GetNode(3).node;
-  const ControllerContext context{node.host, *node.messenger, *node.membership, node.counters};
-  RecordingSupervisor recording(context, GetNode(3).recording, nullptr, "other");
-  CallController successor(context, recording, GetNode(3).controllers.GetSettingsStore(),
-                           GetNode(3).controllers.GetSettingsCache(),
-                           GetNode(3).controllers.GetEndedSessions(), nullptr, "other");
+  const ControllerContext& context = GetNode(3).controllers.GetContext();
+  const CallStoreContext store_context{node.host, *node.membership, node.host.GetMetadataStore(),
+                                       GetNode(3).recording.GetCatalog(), node.counters};
+  CallCoordinator coordinator(context, store_context, GetNode(3).recording, kCallId);
+  CallController successor(context, coordinator, kCallId);
   const auto send_report = [&](NodeIdentity edge_node, const EdgeReport& report) {
     std::optional<EdgeReportResponse> response;
     successor.HandleReport(edge_node, report, [&](const auto& result) { response = *result; });
@@ -159,8 +168,9 @@ TEST_F(ControllerServiceTest, StateThatPredatesFirstAdoptionIsNotReturnedToEdge)
     return response.value_or(EdgeReportResponse());
   };
   // The first report comes from the edge of a resumed participant, which has no earlier state.
-  const Participant resumed{
-      .id = ParticipantId{3}, .generation = 2, .edge_node = node.record.identity, .identity = "3"};
+  Participant resumed = GetNode(3).participants.at(0);
+  resumed.generation = 2;
+  resumed.sources.clear();
   send_report(node.record.identity, {.participants = {resumed}});
   world_.RunFor(1ms);
 

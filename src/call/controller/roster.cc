@@ -18,14 +18,11 @@ bool HasScreenShare(const Participant& participant) {
 }  // namespace
 
 Roster::Generations Roster::ApplyReport(NodeIdentity edge_node, std::span<const Participant> participants,
-                                        Timestamp now,
-                                        const std::function<bool(const Participant&)>& has_ended) {
+                                        Timestamp now) {
   std::erase_if(tombstones_, [now](const auto& entry) { return entry.second.expiry_time <= now; });
 
   std::set<ParticipantId> reported_ids;
-  for (const Participant& participant : participants) {
-    if (!has_ended || !has_ended(participant)) reported_ids.insert(participant.id);
-  }
+  for (const Participant& participant : participants) reported_ids.insert(participant.id);
   Generations departed;
   for (auto member = participants_by_edge_.lower_bound({edge_node, ParticipantId{}});
        member != participants_by_edge_.end() && member->first == edge_node; ++member) {
@@ -38,8 +35,7 @@ Roster::Generations Roster::ApplyReport(NodeIdentity edge_node, std::span<const 
 
   Generations superseded;
   for (const Participant& participant : participants) {
-    if (!reported_ids.contains(participant.id) || !InsertParticipant(participant, now))
-      superseded.emplace_back(participant.id, participant.generation);
+    if (!InsertParticipant(participant, now)) superseded.emplace_back(participant.id, participant.generation);
   }
   return superseded;
 }
@@ -84,12 +80,11 @@ bool Roster::InsertParticipant(const Participant& participant, Timestamp now) {
       holder != participant_ids_by_identity_.end()) {
     const Entry& held = entries_.at(holder->second);
     // Reports arrive in any order, also that of a session that its client has given up.
-    const bool is_older = participant.HasJoinedBefore(held.participant);
+    const bool is_older = participant.GetSessionOrder() < held.participant.GetSessionOrder();
     if (is_older && !held.participant.is_dialling) return false;
     if (participant.is_dialling) return true;
     speaker_rank = held.speaker_rank;
     // A newer room that is still dialling replaces this session once it is answered.
-    if (!is_older) replaced_ids_.push_back(holder->second);
     RemoveParticipant(holder->second, is_older ? 0 : std::numeric_limits<uint32_t>::max(), now);
   }
   entries_.emplace(participant.id, Entry{participant, speaker_rank});
@@ -160,6 +155,10 @@ void Roster::PresumeSpeakerOrder(std::span<const ParticipantId> participant_ids,
 
 void Roster::RemoveEdge(NodeIdentity edge_node, Timestamp now) { ApplyReport(edge_node, {}, now); }
 
+void Roster::RemoveParticipant(ParticipantId participant_id, Timestamp now) {
+  if (entries_.contains(participant_id)) RemoveParticipant(participant_id, 0, now);
+}
+
 void Roster::RemoveParticipantsIf(const std::function<bool(const Participant&)>& predicate, Timestamp now) {
   for (auto entry = entries_.begin(); entry != entries_.end();) {
     const Participant& participant = (entry++)->second.participant;
@@ -178,12 +177,9 @@ const Participant* Roster::FindEarliestParticipant() const {
   return entries_.empty() ? nullptr : &entries_.at(participants_by_join_order_.begin()->second).participant;
 }
 
-const Participant* Roster::FindEarliestConfirmedParticipant() const {
-  for (const auto& [join_time, participant_id] : participants_by_join_order_) {
-    const Participant& participant = entries_.at(participant_id).participant;
-    if (!participant.is_unconfirmed) return &participant;
-  }
-  return nullptr;
+bool Roster::HasConfirmedParticipant() const {
+  return std::ranges::any_of(entries_,
+                             [](const auto& entry) { return !entry.second.participant.is_unconfirmed; });
 }
 
 std::vector<Participant> Roster::ListParticipants(size_t offset, size_t max_count) const {
@@ -264,10 +260,6 @@ void Roster::FillState(CallState& state) const {
   for (const Entry* entry : publishers) state.publishers.push_back(entry->participant);
   state.attendees =
       list_subscriber_count_ > 0 ? std::optional(ListAttendees(state.publishers)) : std::nullopt;
-  // The state names the meeting once.
-  for (Participant& publisher : state.publishers) publisher.meeting.reset();
-  if (!state.attendees) return;
-  for (Participant& attendee : *state.attendees) attendee.meeting.reset();
 }
 
 }  // namespace ronde

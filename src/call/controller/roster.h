@@ -19,20 +19,18 @@ class Roster {
 
   enum class HandoverVerdict { kAccepted, kSuperseded, kUnlisted };
 
-  // Replaces the participants of `edge_node`. Returns those that are superseded or for which `has_ended`
-  // holds, which it must disconnect.
-  Generations ApplyReport(NodeIdentity edge_node, std::span<const Participant> participants, Timestamp now,
-                          const std::function<bool(const Participant&)>& has_ended = nullptr);
+  // Replaces the participants of `edge_node`. Returns those that are superseded, which it must disconnect.
+  Generations ApplyReport(NodeIdentity edge_node, std::span<const Participant> participants, Timestamp now);
   // A participant has at most one pending handover: the first one with the highest generation.
   HandoverVerdict ApplyHandover(NodeIdentity edge_node, ParticipantId participant_id, uint32_t generation);
-  // Returns the participants whose identity has joined again since the last call.
-  std::vector<ParticipantId> TakeReplacedParticipants() { return std::exchange(replaced_ids_, {}); }
   // Adds the participants and the speaker order of an earlier controller, except where newer facts exist.
   // `has_reported` tells whether an edge node has reported to this roster.
   void AdoptState(const CallState& state, const std::function<bool(NodeIdentity)>& has_reported);
   // For participants who have not been reported yet, the most recent speaker first. An adopted state wins.
   void PresumeSpeakerOrder(std::span<const ParticipantId> participant_ids, Timestamp now);
   void RemoveEdge(NodeIdentity edge_node, Timestamp now);
+  // Does nothing for an unknown participant.
+  void RemoveParticipant(ParticipantId participant_id, Timestamp now);
   void RemoveParticipantsIf(const std::function<bool(const Participant&)>& predicate, Timestamp now);
 
   // Does nothing for an unknown participant.
@@ -42,15 +40,12 @@ class Roster {
   const Participant* FindParticipant(ParticipantId participant_id) const;
   // Returns the participant who joined first, or null.
   const Participant* FindEarliestParticipant() const;
-  // Skips those with `is_unconfirmed`.
-  const Participant* FindEarliestConfirmedParticipant() const;
+  // See `Participant::is_unconfirmed`.
+  bool HasConfirmedParticipant() const;
   // In order of participant ID.
   std::vector<Participant> ListParticipants(size_t offset, size_t max_count) const;
   // In order of identity, starting after `start_after`.
   std::vector<Participant> ListParticipantsByIdentity(const std::string& start_after, size_t max_count) const;
-  bool HasIdentity(const std::string& identity) const {
-    return participant_ids_by_identity_.contains(identity);
-  }
   // Returns participants without video who have a microphone on or have spoken: the most recent speakers
   // first. It considers the active speaker and the earliest kMaxListedParticipants.
   std::vector<const Participant*> ListVoices() const;
@@ -88,7 +83,6 @@ class Roster {
   size_t list_subscriber_count_ = 0;
   std::map<std::string, ParticipantId> participant_ids_by_identity_;
   std::map<ParticipantId, Tombstone> tombstones_;
-  std::vector<ParticipantId> replaced_ids_;
   std::optional<ParticipantId> active_speaker_;
   uint64_t adopted_change_count_ = 0;
   // Ranks up to kMaxAnnouncedPublishers are reserved for an adopted order.

@@ -1,11 +1,16 @@
 #include "call/controller/speaker_orders.h"
 
 #include "base/serialization.h"
-#include "call/controller/meeting_tracker.h"
-#include "call/controller/settings_cache.h"
+#include "call/state/call_record.h"
 #include "cluster/membership/rendezvous_hash.h"
 
 namespace ronde {
+namespace {
+
+// The controller and its two successors.
+constexpr size_t kCopyCount = 3;
+
+}  // namespace
 namespace {
 
 constexpr uint64_t kMaxLogSize = 8 << 20;
@@ -26,7 +31,7 @@ void SpeakerOrders::SendCopy(const SpeakerOrderCopy& copy) {
   LogCopy(copy);
   std::vector<NodeId> node_ids;
   for (const NodeRecord* node : RankNodesByHash(context_.membership.GetSchedulableNodes(), copy.call_id)) {
-    if (node_ids.size() + 1 == kSettingsCopyCount) break;
+    if (node_ids.size() + 1 == kCopyCount) break;
     if (node->identity != context_.membership.GetSelf().identity) node_ids.push_back(node->identity.id);
   }
   context_.messenger.SendToMany(node_ids, copy);

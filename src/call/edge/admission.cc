@@ -46,7 +46,8 @@ Result<Admission> AdmitResumingClient(const ResumeRequest& resume, const KeyRing
   const Result<Bytes> payload = VerifyResumeToken(resume.token, token_key, now, &expiry_time);
   if (!payload) return payload.GetError();
   Result<Admission> content = DecodeResumePayload(*payload);
-  if (!content) {
+  // Releases before 0.3.0 committed no sessions.
+  if (!content || content->participant.session_number == 0) {
     return Error{ErrorCode::kUnauthenticated,
                  "resume.token has an unknown format: join again with a join token"};
   }

@@ -37,13 +37,12 @@ void CallAudio::ApplyState(const CallState& state) {
 
 void CallAudio::ApplySettings(const CallSettings& settings, const CallState& state) {
   if (std::exchange(settings_version_, settings.version) == settings.version || mixers_.empty()) return;
-  const WallTime now = context_.scheduler.GetWallTime();
   const std::vector<const Participant*> participants = state.ListParticipants();
   const auto should_discard = [&](ParticipantId participant_id, const JitterBuffer& buffer) {
     const auto entry = std::ranges::find(participants, participant_id, &Participant::id);
     if (entry == participants.end()) return buffer.HasBacklog();
-    return settings.FindEviction(**entry, now) ||
-           settings.GetMutedKinds((*entry)->identity, now).contains(SourceKind::kMicrophone);
+    return settings.FindEviction(**entry) ||
+           settings.GetMutedKinds((*entry)->identity).contains(SourceKind::kMicrophone);
   };
   for (auto& [codec, mixer] : mixers_) mixer.DiscardBuffers(should_discard);
 }

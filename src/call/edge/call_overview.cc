@@ -3,7 +3,7 @@
 namespace ronde {
 
 CallOverview CreateCallOverview(const CallState& state) {
-  CallOverview overview{state.participant_count, state.active_speaker, state.IsRecorded()};
+  CallOverview overview{state.participant_count, state.active_speaker, state.recording_id.has_value()};
   for (const Participant& publisher : state.publishers) {
     for (const VideoSource& source : publisher.sources)
       overview.sources.push_back({source.id, publisher.identity, publisher.name});

@@ -8,6 +8,10 @@ namespace ronde {
 namespace {
 
 constexpr TimeDelta kJoinTimeout = 10s;
+// The refusal must reach the SDK before its own timeout of 1 s.
+constexpr TimeDelta kCommitTimeout = 850ms;
+// Outlasts the failover of a controller, because a WHIP client may not try again.
+constexpr TimeDelta kHttpCommitTimeout = 3s;
 // On a slower link, a handover's two connections compete, and the new one's estimate falls.
 constexpr DataRate kMinMovableLinkRate = DataRate::FromKbps(2'000);
 
@@ -145,10 +149,36 @@ Status ClientConnection::AdmitLoad(const JoinRequest& join) {
   if (Status status = overload.AdmitClient(priority, admission_.call_id); !status) return status;
   load_registration_ = overload.AddClient(priority, admission_.call_id, EstimateClientWeight(join));
   join_time_ = host_.context.scheduler.GetNow();
-  return StartSession(join);
+  return PrepareSession(join);
 }
 
-Status ClientConnection::StartSession(const JoinRequest& join) {
+Status ClientConnection::PrepareSession(const JoinRequest& join) {
+  Result<AnsweredOffer> answered = host_.transport.AnswerOffer(join.sdp, join.has_video_orientation);
+  if (!answered) return answered.GetError();
+  PreparedOffer offer{*std::move(answered)};
+  for (const SourceDeclaration& declaration : join.sources) {
+    const Result<int> track_index = PrepareSourceTrack(declaration, offer.offer.session.rtp_parameters);
+    if (!track_index) return track_index.GetError();
+    offer.track_indexes.push_back(*track_index);
+  }
+  if (join.resume) return StartSession(join, std::move(offer));
+  is_placing_ = true;
+  EdgeCall& call = host_.get_call(admission_.call_id);
+  pending_join_ = call.CommitJoin(admission_.participant,
+                                  std::ranges::any_of(join.sources, &SourceDeclaration::is_enabled),
+                                  join.has_signalling_connection ? kCommitTimeout : kHttpCommitTimeout,
+                                  [this, join, offer = std::move(offer)](const Result<JoinOutcome>& outcome) {
+                                    is_placing_ = false;
+                                    if (!outcome) return CloseWithError(outcome.GetError());
+                                    if (outcome->eviction) return Evict(*outcome->eviction);
+                                    admission_.participant.session_number = outcome->session_number;
+                                    if (const Status status = StartSession(join, offer); !status)
+                                      CloseWithError(status.GetError());
+                                  });
+  return kOk;
+}
+
+Status ClientConnection::StartSession(const JoinRequest& join, PreparedOffer offer) {
   const EdgeContext& context = host_.context;
   standby_group_ = SelectStandbyGroup(context.membership, admission_.call_id,
                                       host_.get_call(admission_.call_id).CountMembers());
@@ -158,19 +188,14 @@ Status ClientConnection::StartSession(const JoinRequest& join) {
     Evict(*reason);
     return kOk;
   }
-  if (context.has_session_ended(admission_.call_id, admission_.participant)) {
-    CloseWithError(
-        {ErrorCode::kConflict, "the resume token's participant has left the call, or was replaced"});
-    return kOk;
-  }
-  Result<std::string> answer_sdp = AcceptOffer(join, call);
-  if (!answer_sdp) return answer_sdp.GetError();
+  std::string answer_sdp = std::move(offer.offer.answer_sdp);
+  if (Status status = CreateSession(join, std::move(offer), call); !status) return status;
 
   RenewTokenExpiry();
   const ResumeInfo resume = CreateResumeInfo(admission_, standby_group_, host_.token_key, context);
   standbys_ = resume.standbys;
   token_key_version_ = host_.token_key.GetVersion();
-  observer_->HandleJoined({admission_, *std::move(answer_sdp), resume,
+  observer_->HandleJoined({admission_, std::move(answer_sdp), resume,
                            CreateIceServers(host_.turn, std::to_string(ToInteger(admission_.participant.id)),
                                             context.scheduler.GetWallTime())});
   if (!session_->IsHandoverPending()) join_timer_.Stop();
@@ -189,17 +214,8 @@ Status ClientConnection::StartSession(const JoinRequest& join) {
   return kOk;
 }
 
-Result<std::string> ClientConnection::AcceptOffer(const JoinRequest& join, EdgeCall& call) {
-  Result<AnsweredOffer> offer = host_.transport.AnswerOffer(join.sdp, join.has_video_orientation);
-  if (!offer) return offer.GetError();
-  std::vector<int> track_indexes;
-  for (const SourceDeclaration& declaration : join.sources) {
-    const Result<int> track_index = PrepareSourceTrack(declaration, offer->session.rtp_parameters);
-    if (!track_index) return track_index.GetError();
-    track_indexes.push_back(*track_index);
-  }
-  offer->session.exchanges_close_alerts = !join.has_signalling_connection;
-  std::string answer_sdp = std::move(offer->answer_sdp);
+Status ClientConnection::CreateSession(const JoinRequest& join, PreparedOffer offer, EdgeCall& call) {
+  offer.offer.session.exchanges_close_alerts = !join.has_signalling_connection;
   const auto handle_superseded = [this] {
     CloseWithError(
         {ErrorCode::kConflict,
@@ -208,12 +224,11 @@ Result<std::string> ClientConnection::AcceptOffer(const JoinRequest& join, EdgeC
   session_ = std::make_unique<ParticipantSession>(
       host_.context, call, admission_.participant, *observer_,
       ParticipantSession::Callbacks{handle_superseded, std::bind_front(&ClientConnection::Evict, this),
-                                    [this] { RefreshResumeInfo(false); },
-                                    std::bind_front(&ClientConnection::HandleMeetingChange, this)});
+                                    [this] { RefreshResumeInfo(false); }});
   // The callbacks hold the session's address, so that a frame causes no cache miss on this object.
   ParticipantSession* session = session_.get();
   media_connection_ = host_.transport.CreateConnection(
-      *std::move(offer),
+      std::move(offer.offer),
       {.on_connected = [session] { session->HandleConnected(); },
        .on_closed =
            [this](const Error& cause) {
@@ -230,9 +245,9 @@ Result<std::string> ClientConnection::AcceptOffer(const JoinRequest& join, EdgeC
     media_connection_.reset();
     return status.GetError();
   }
-  for (size_t index = 0; index < track_indexes.size(); ++index) {
+  for (size_t index = 0; index < offer.track_indexes.size(); ++index) {
     const SourceDeclaration& source = join.sources[index];
-    const int track_index = track_indexes[index];
+    const int track_index = offer.track_indexes[index];
     if (source.kind == SourceKind::kMicrophone) {
       session->AddMicrophone(track_index, source.is_enabled);
       continue;
@@ -242,7 +257,7 @@ Result<std::string> ClientConnection::AcceptOffer(const JoinRequest& join, EdgeC
         session->AddVideoSource(track_index, source.kind, codec, source.formats, source.is_enabled);
     if (source.is_measured) ingress.MeasureFormats();
   }
-  return answer_sdp;
+  return kOk;
 }
 
 void ClientConnection::ReportPositions(const SourcePositions& positions) {
@@ -284,12 +299,6 @@ void ClientConnection::HandleCompositeTime(CaptureTime capture_time) {
   observer_->HandleResumeInfo(CreateResumeInfo(admission_, standby_group_, host_.token_key, host_.context));
 }
 
-void ClientConnection::HandleMeetingChange() {
-  session_->CopyMeeting(admission_.participant);
-  if (IsClosing()) return;
-  observer_->HandleResumeInfo(CreateResumeInfo(admission_, standby_group_, host_.token_key, host_.context));
-}
-
 void ClientConnection::Leave(std::optional<TimeDelta> leave_age) {
   if (session_) session_->MarkAsLeft(leave_age);
   Close();
@@ -306,6 +315,9 @@ void ClientConnection::Evict(DepartureReason reason) {
   Close();
 }
 
-void ClientConnection::Close() { close_timer_.StartNoLaterThan(host_.context.scheduler.GetNow()); }
+void ClientConnection::Close() {
+  pending_join_ = {};
+  close_timer_.StartNoLaterThan(host_.context.scheduler.GetNow());
+}
 
 }  // namespace ronde

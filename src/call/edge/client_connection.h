@@ -60,16 +60,22 @@ class ClientConnection {
   bool IsClosing() const { return close_timer_.IsRunning(); }
 
  private:
+  struct PreparedOffer {
+    AnsweredOffer offer;
+    std::vector<int> track_indexes;  // Of the join's sources.
+  };
+
   void HandlePlacement(JoinRequest join, const NodeRecord& node);
   Status AdmitLoad(const JoinRequest& join);
-  Status StartSession(const JoinRequest& join);
-  // Creates the media connection and the session, and returns the SDP answer.
-  Result<std::string> AcceptOffer(const JoinRequest& join, EdgeCall& call);
+  // Answers the offer, and has a new participant's join committed.
+  Status PrepareSession(const JoinRequest& join);
+  Status StartSession(const JoinRequest& join, PreparedOffer offer);
+  // Creates the media connection and the session.
+  Status CreateSession(const JoinRequest& join, PreparedOffer offer, EdgeCall& call);
   // Extends the client's access if it is due and the session allows it. Returns whether it did.
   bool RenewTokenExpiry();
   void AdvancePositions(const SourcePositions& positions);
   void HandleCompositeTime(CaptureTime capture_time);
-  void HandleMeetingChange();
   void Evict(DepartureReason reason);
 
   const Host& host_;
@@ -79,6 +85,7 @@ class ClientConnection {
   std::optional<bool> is_call_running_;
   Timestamp join_time_;
   Registration load_registration_;
+  Registration pending_join_;  // While the join is being committed.
   std::string standby_group_;
   std::vector<std::string> standbys_;
   uint32_t token_key_version_ = 0;

@@ -19,16 +19,10 @@ constexpr double kMaxPrefetchedFrameRate = 15;
 constexpr size_t kReplayAllowancePerParticipant = 40;
 constexpr size_t kMaxReplayAllowance = 10 * kReplayAllowancePerParticipant;
 constexpr TimeDelta kDataTimeout = 2s;
-// Outlasts the failover of a controller, in which most resumes fall.
-constexpr TimeDelta kResumeNoteDelay = 1s;
 // A resume waits this long for the controller, which alone knows whether the participant has left. The
 // client's ICE and DTLS run meanwhile.
 constexpr TimeDelta kResumeAcceptanceTimeout = 300ms;
-// Bounds the size of a meeting note. More identities count as a meeting, also if all are refused.
-constexpr size_t kMaxNotedIdentityCount = 8;
 constexpr size_t kMaxHeldMessageCount = 1000;
-// Bounds the size of a report. The oldest loss is dropped.
-constexpr size_t kMaxUnreportedLossCount = 1000;
 // Outlasts the interval between two reports and the failover of a controller.
 constexpr TimeDelta kOrphanTimeout = 3s;
 
@@ -44,9 +38,8 @@ EdgeCall::EdgeCall(const EdgeContext& context, const CallId& call_id)
            std::bind_front(&EdgeCall::ApplySettings, this),
            std::bind_front(&EdgeCall::HandleAcknowledgement, this),
            std::bind_front(&EdgeCall::HandleAcceptance, this),
-           std::bind_front(&EdgeCall::AssignMeeting, this), std::bind_front(&EdgeCall::HandleRejoin, this),
+           std::bind_front(&EdgeCall::HandleDeferral, this), std::bind_front(&EdgeCall::HandleRejoin, this),
            [this] { return pause_detector_.FindPauseStart(context_.scheduler.GetNow()).has_value(); }}),
-      meeting_note_(call_id, context.scheduler, context.messenger, context.membership, context.meeting_notes),
       audio_(context, call_id,
              {[this](ParticipantId participant_id) {
                 context_.messenger.Send(controller_link_.GetControllerId(),
@@ -61,7 +54,10 @@ bool EdgeCall::AddMember(const Participant& participant, Member& member, bool is
   LocalParticipant& local = participants_[participant.id];
   if (local.participant.generation >= participant.generation) return false;
   if (local.member != nullptr) local.member->HandleSuperseded();
-  local = {.participant = participant, .member = &member, .is_handover_pending = is_handover};
+  local = {.participant = participant,
+           .member = &member,
+           .entry_time = context_.scheduler.GetNow(),
+           .is_handover_pending = is_handover};
   if (participants_.size() > max_participant_count_) {
     replay_allowance_ = std::min(replay_allowance_ + kReplayAllowancePerParticipant, kMaxReplayAllowance);
     ++max_participant_count_;
@@ -69,16 +65,6 @@ bool EdgeCall::AddMember(const Participant& participant, Member& member, bool is
   if (FindEviction(participant)) settings_timer_.StartAfter({});
   if (!is_handover) ScheduleAdmission(local);
   if (participant.IsResumed()) AddTimelineEvent(TimelineEventType::kParticipantResumed, participant.id, {});
-  if (!controller_link_.IsAttached()) {
-    if (!unreported_presence_time_) {
-      first_unreported_join_time_ = context_.scheduler.GetWallTime();
-      unadmitted_identities_.emplace();
-    }
-    unreported_presence_time_ = context_.scheduler.GetWallTime();
-    has_unreported_join_ |= !participant.IsResumed();
-    meeting_note_time_ = std::min(
-        meeting_note_time_, context_.scheduler.GetNow() + (has_unreported_join_ ? 0s : kResumeNoteDelay));
-  }
   controller_link_.ScheduleReport();
   return true;
 }
@@ -136,6 +122,13 @@ void EdgeCall::HandleAcceptance(const ConnectionGenerations& generations) {
   }
 }
 
+void EdgeCall::HandleDeferral(const ConnectionGenerations& generations) {
+  for (const auto& [participant_id, generation] : generations) {
+    if (LocalParticipant* local = FindGeneration(participant_id, generation))
+      local->admission_time = Timestamp::max();
+  }
+}
+
 bool EdgeCall::IsAdmitted(const Participant& participant) const {
   const LocalParticipant* local = FindGeneration(participant.id, participant.generation);
   return local != nullptr && local->is_admitted && !local->is_superseded;
@@ -161,7 +154,6 @@ void EdgeCall::UpdateMember(const Participant& participant) {
   LocalParticipant* local = FindGeneration(participant.id, participant.generation);
   if (local == nullptr) return;
   local->participant = participant;
-  UpdateMeetingNote();
   controller_link_.ScheduleReport();
 }
 
@@ -171,32 +163,25 @@ void EdgeCall::RemoveMember(const Participant& participant, bool has_left,
   if (local == nullptr) return;
   local->member = nullptr;
   const Timestamp now = context_.scheduler.GetNow();
-  const WallTime wall_time = context_.scheduler.GetWallTime();
   // A connection that ended during a pause is known to have lasted only until its start.
-  const TimeDelta max_age = leave_age.value_or(now - pause_detector_.FindPauseStart(now).value_or(now));
-  const TimeDelta age = std::max(TimeDelta(), std::min(wall_time - participant.join_time, max_age));
-  local->expiry_time = has_left ? now : now - age + kResumeGracePeriod;
-  local->loss_time = has_left || local->is_handover_pending ? std::nullopt : std::optional(wall_time - age);
-  if (local->is_handover_pending) {
-    // It was never the participant's connection, so it gets no grace period and its refusal is no departure.
-    local->expiry_time = context_.scheduler.GetNow();
-    controller_link_.ScheduleReport();
-    if (local->is_superseded) return;
-  }
-  if (!has_left) return;
-  controller_link_.AddDeparture(
-      {.participant = local->participant,
-       .reason = local->is_superseded ? DepartureReason::kReplaced : DepartureReason::kLeft,
-       .time = local->is_superseded ? wall_time : wall_time - age,
-       .is_unadmitted = !local->is_admitted});
+  const TimeDelta age =
+      std::clamp(leave_age.value_or(now - pause_detector_.FindPauseStart(now).value_or(now)), TimeDelta(),
+                 now - local->entry_time);
+  // A pending handover never was the participant's connection, so it gets no grace period.
+  const bool is_lost = !has_left && !local->is_handover_pending;
+  local->expiry_time = is_lost ? now - age + kResumeGracePeriod : now;
+  local->loss_time = is_lost ? std::optional(now - age) : std::nullopt;
+  if (!is_lost) controller_link_.ScheduleReport();
+  if (has_left && !local->is_superseded && local->participant.session_number != 0)
+    session_link_.CommitLeave(local->participant, age);
 }
 
 std::optional<DepartureReason> EdgeCall::FindEviction(const Participant& participant) const {
-  return controller_link_.GetSettings().FindEviction(participant, context_.scheduler.GetWallTime());
+  return controller_link_.GetSettings().FindEviction(participant);
 }
 
 std::set<SourceKind> EdgeCall::GetMutedKinds(const Participant& participant) const {
-  return controller_link_.GetSettings().GetMutedKinds(participant.identity, context_.scheduler.GetWallTime());
+  return controller_link_.GetSettings().GetMutedKinds(participant.identity);
 }
 
 void EdgeCall::ApplySettings() {
@@ -204,19 +189,15 @@ void EdgeCall::ApplySettings() {
   for (auto entry = participants_.begin(); entry != participants_.end();) {
     Member* member = entry->second.member;
     if (const std::optional<DepartureReason> reason = FindEviction(entry->second.participant)) {
-      controller_link_.AddDeparture({std::move(entry->second.participant), *reason});
       entry = participants_.erase(entry);
       context_.counters.Increment("edge_evictions");
-      // An attempt of someone who is refused is not a meeting.
-      if (participants_.empty()) meeting_note_.WithdrawNote();
+      controller_link_.ScheduleReport();
       if (member != nullptr) member->HandleEviction(*reason);
     } else {
       ++entry;
       if (member != nullptr) member->HandleSettingsChange();
     }
   }
-  const TimeDelta lifetime = controller_link_.GetSettings().expiry_time - context_.scheduler.GetWallTime();
-  if (lifetime > TimeDelta()) settings_timer_.StartAfter(lifetime);
 }
 
 // A keyframe that arrives before the speaker has changed waits in the cache.
@@ -250,43 +231,9 @@ void EdgeCall::AddTimelineEvent(TimelineEventType type, ParticipantId participan
   if (context_.history != nullptr) context_.history->AddEvent(call_id_, std::move(event));
 }
 
-// The controller may have dated the first video by another edge in the meantime, which only the note
-// corrects.
 void EdgeCall::HandleAcknowledgement() {
   acknowledgement_time_ = context_.scheduler.GetNow();
   pause_detector_.RecordActivity(acknowledgement_time_);
-  unreported_losses_.clear();
-  unreported_presence_time_.reset();
-  meeting_note_time_ = Timestamp::max();
-  std::exchange(has_unreported_join_, false) && meeting_note_.IsOld() ? meeting_note_.AbandonNote()
-                                                                      : meeting_note_.WithdrawNote();
-}
-
-// The call's state cannot name a newcomer's meeting, because it may be that of the previous one.
-void EdgeCall::AssignMeeting(const Meeting& meeting) {
-  for (auto& [participant_id, local] : participants_) {
-    if (!local.is_reported_as_confirmed || local.is_superseded || local.participant.meeting == meeting)
-      continue;
-    local.participant.meeting = meeting;
-    if (local.member != nullptr) local.member->HandleMeetingChange(meeting);
-  }
-}
-
-void EdgeCall::UpdateMeetingNote() {
-  if (!unreported_presence_time_) return;
-  std::optional<WallTime> video_start_time;
-  for (const auto& [participant_id, local] : participants_) {
-    if (local.member != nullptr) unreported_presence_time_ = context_.scheduler.GetWallTime();
-    if (!local.participant.sources.empty() || local.participant.has_microphone)
-      video_start_time = std::min(local.participant.join_time, video_start_time.value_or(WallTime::max()));
-    if (!unadmitted_identities_) continue;
-    unadmitted_identities_->insert(local.participant.identity);
-    if (controller_link_.IsTracked() || unadmitted_identities_->size() > kMaxNotedIdentityCount)
-      unadmitted_identities_.reset();
-  }
-  if (context_.scheduler.GetNow() < meeting_note_time_) return;
-  meeting_note_.UpdateNote(first_unreported_join_time_, *unreported_presence_time_, video_start_time,
-                           unadmitted_identities_.value_or(std::set<std::string>()));
 }
 
 void EdgeCall::SampleQuality() {
@@ -360,6 +307,11 @@ void EdgeCall::PublishData(DataMessage message, const std::function<void(Status)
                           PublishDataRequest{call_id_, std::move(message)}, kDataTimeout, callback);
 }
 
+void EdgeCall::HandleMembershipChange() {
+  controller_link_.HandleMembershipChange();
+  session_link_.HandleMembershipChange();
+}
+
 void EdgeCall::HandleLeaseRenewal() {
   for (const DataMessage& message : std::exchange(held_messages_, {})) DeliverData(message);
 }
@@ -384,25 +336,14 @@ void EdgeCall::DeliverData(const DataMessage& message) {
 void EdgeCall::FillReport(EdgeReport& report) {
   pause_detector_.RecordActivity(report.send_time);
   std::erase_if(participants_, [&](const auto& entry) {
-    const LocalParticipant& local = entry.second;
-    if (local.member != nullptr || local.expiry_time > report.send_time) return false;
-    if (local.loss_time && local.is_admitted && !local.is_superseded && !local.participant.is_unconfirmed &&
-        acknowledgement_time_ < local.expiry_time - kResumeGracePeriod) {
-      if (unreported_losses_.size() == kMaxUnreportedLossCount)
-        unreported_losses_.erase(unreported_losses_.begin());
-      unreported_losses_.push_back({local.participant, DepartureReason::kTimeout, local.loss_time});
-    }
-    return true;
+    return entry.second.member == nullptr && entry.second.expiry_time <= report.send_time;
   });
-  report.unreported_losses = unreported_losses_;
-  for (auto& [participant_id, local] : participants_) {
-    local.is_reported_as_confirmed = !local.is_handover_pending && !local.participant.is_unconfirmed;
-    report.has_pending_handover |= local.is_handover_pending;
+  for (const auto& [participant_id, local] : participants_) {
     if (local.is_handover_pending) {
       report.pending_handovers.emplace_back(participant_id, local.participant.generation);
     } else {
       report.participants.push_back(local.participant);
-      if (local.loss_time) report.loss_times[participant_id] = *local.loss_time;
+      if (local.loss_time) report.loss_ages[participant_id] = report.send_time - *local.loss_time;
     }
   }
   for (const auto& [key, count] : rendition_demand_counts_) report.demanded_renditions.insert(key);
@@ -420,8 +361,6 @@ void EdgeCall::HandleStateChange(const CallState& previous_state) {
   if (state.participant_count != previous_state.participant_count &&
       std::ranges::any_of(participants_, [](const auto& entry) { return entry.second.is_handover_pending; }))
     controller_link_.ScheduleReport();
-  // The response updates the participants' resume tokens.
-  if (state.meeting && state.meeting != previous_state.meeting) controller_link_.ScheduleReport();
 
   const bool has_media_changed =
       state.publishers != previous_state.publishers || state.renditions != previous_state.renditions;
@@ -430,7 +369,7 @@ void EdgeCall::HandleStateChange(const CallState& previous_state) {
   if (has_media_changed || previous_state.version == 0 ||
       state.active_speaker != previous_state.active_speaker ||
       state.needs_h264_cameras != previous_state.needs_h264_cameras ||
-      state.IsRecorded() != previous_state.IsRecorded() ||
+      state.recording_id != previous_state.recording_id ||
       state.recording_fault != previous_state.recording_fault) {
     BroadcastOverview();
   } else {

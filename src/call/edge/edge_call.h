@@ -12,8 +12,8 @@
 #include "call/protocol/controller_link.h"
 #include "call/protocol/data_message.h"
 #include "call/protocol/inspection_messages.h"
-#include "call/protocol/meeting_note.h"
 #include "call/protocol/pause_detector.h"
+#include "call/protocol/session_link.h"
 #include "media/policy/delivery_policy.h"
 
 namespace ronde {
@@ -31,7 +31,6 @@ class EdgeCall {
     virtual void HandleRejoin(std::optional<Rung> rung) = 0;
     virtual void HandleMediaChange() = 0;
     virtual void HandleCallOverview(const Broadcast<CallOverview>& overview) = 0;
-    virtual void HandleMeetingChange(const Meeting& meeting) = 0;
     // A newer connection of the participant or of its identity exists.
     virtual void HandleSuperseded() = 0;
     // The participant was removed, or the call was ended. The member is no longer in the call.
@@ -47,6 +46,12 @@ class EdgeCall {
 
   EdgeCall(const EdgeContext& context, const CallId& call_id);
 
+  // See `SessionLink::CommitJoin`. The participant needs its session number before `AddMember`, or if it
+  // `is_dialling`, before it is answered.
+  Registration CommitJoin(const Participant& participant, bool has_media, TimeDelta timeout,
+                          SessionLink::JoinCallback callback) {
+    return session_link_.CommitJoin(participant, has_media, timeout, std::move(callback));
+  }
   // Returns false if this node already serves the same or a later generation of the participant.
   // With `is_handover`, the member receives media while the roster lists the participant's previous
   // connection, which it replaces by `CommitHandover`.
@@ -79,8 +84,6 @@ class EdgeCall {
 
   // Call a few times per second.
   void SampleQuality();
-  // Likewise. It keeps a note of the participants who have joined while no controller answers.
-  void UpdateMeetingNote();
 
   void AddRenditionDemand(const RenditionKey& key);
   void RemoveRenditionDemand(const RenditionKey& key);
@@ -96,6 +99,7 @@ class EdgeCall {
     data_sequence_.AddMessage(sender, message, controller_link_.GetController());
   }
   void HandleLeaseRenewal();
+  void HandleMembershipChange();
 
   const CallId& GetCallId() const { return call_id_; }
   const CallState& GetState() const { return controller_link_.GetState(); }
@@ -117,7 +121,9 @@ class EdgeCall {
   bool IsOrphaned() const;
   size_t CountSenders() const;
   // True once nothing is left to serve or to report.
-  bool IsIdle() const { return participants_.empty() && controller_link_.IsSynchronized(); }
+  bool IsIdle() const {
+    return participants_.empty() && controller_link_.IsSynchronized() && session_link_.IsIdle();
+  }
   // A session can outlive its participant's removal, so it holds a reference until it is destroyed.
   std::shared_ptr<const void> AcquireReference() const { return reference_; }
   bool IsReferenced() const { return reference_.use_count() > 1; }
@@ -126,10 +132,10 @@ class EdgeCall {
   struct LocalParticipant {
     Participant participant;
     Member* member = nullptr;  // Null while disconnected.
+    Timestamp entry_time;
     Timestamp expiry_time;
-    std::optional<WallTime> loss_time;  // Set if the connection has ended without a leave.
+    std::optional<Timestamp> loss_time;  // Set if the connection has ended without a leave.
     bool is_superseded = false;
-    bool is_reported_as_confirmed = false;
     bool is_handover_pending = false;
     bool is_accepted = false;  // By the controller.
     bool is_admitted = false;
@@ -143,6 +149,7 @@ class EdgeCall {
   void AdmitDueMembers();
   void HandleRejoin(const Rejoin& rejoin);
   void HandleAcceptance(const ConnectionGenerations& generations);
+  void HandleDeferral(const ConnectionGenerations& generations);
   // Sends the message to its local recipients, or holds it while this node has no lease.
   void DeliverData(const DataMessage& message);
   void FillReport(EdgeReport& report);
@@ -150,7 +157,6 @@ class EdgeCall {
   void RemoveSuperseded(ParticipantId participant_id, uint32_t generation);
   void ApplySettings();
   void HandleAcknowledgement();
-  void AssignMeeting(const Meeting& meeting);
   void PrefetchSpeaker(ParticipantId participant_id);
   void BroadcastOverview();
   void BroadcastParticipantList();
@@ -163,20 +169,11 @@ class EdgeCall {
   // How often each was added.
   std::map<RenditionKey, std::map<ParticipantId, int>> composite_viewers_;
   ControllerLink controller_link_;
+  SessionLink session_link_{call_id_, context_.scheduler, context_.messenger, context_.membership};
   DataSequence data_sequence_{context_, call_id_, controller_link_.GetController(),
                               std::bind_front(&EdgeCall::DeliverData, this)};
-  MeetingNoteAuthor meeting_note_;
   PauseDetector pause_detector_;
   Timestamp acknowledgement_time_ = Timestamp::min();
-  std::vector<Departure> unreported_losses_;
-  // While no controller has acknowledged a participant: when the last one was connected, and when the note is
-  // due.
-  std::optional<WallTime> unreported_presence_time_;
-  WallTime first_unreported_join_time_;
-  // Of those participants. Absent if one may have been admitted, or if they are too many for a note.
-  std::optional<std::set<std::string>> unadmitted_identities_;
-  Timestamp meeting_note_time_ = Timestamp::max();
-  bool has_unreported_join_ = false;
   CallAudio audio_;
   std::vector<VideoSource> sources_;
   std::optional<StreamPrefetcher> speaker_prefetcher_;

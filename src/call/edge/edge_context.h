@@ -8,8 +8,6 @@
 namespace ronde {
 
 class CallHistory;
-class MeetingNoteStore;
-struct Participant;
 
 // The services of one incarnation that the edge uses. They outlive it.
 struct EdgeContext {
@@ -21,10 +19,6 @@ struct EdgeContext {
   PlacementStrategy placement = PlacementStrategy::kTogether;
   CallHistory* history = nullptr;  // Without it, no timeline is kept.
   MixObserver mix_observer = nullptr;
-  MeetingNoteStore* meeting_notes = nullptr;  // Without it, no meeting note is kept.
-  // True if this node knows that the participant has left. Otherwise the controller decides.
-  std::function<bool(const CallId&, const Participant&)> has_session_ended =
-      [](const CallId&, const Participant&) { return false; };
 };
 
 }  // namespace ronde

@@ -85,7 +85,7 @@ size_t EdgeService::CountParticipants() const {
 
 void EdgeService::HandleMembershipChange() {
   has_membership_changed_ = true;
-  for (auto& [call_id, call] : calls_) call.GetControllerLink().HandleMembershipChange();
+  for (auto& [call_id, call] : calls_) call.HandleMembershipChange();
 }
 
 bool EdgeService::HasMembers(const CallId& call_id) const {
@@ -134,10 +134,7 @@ void EdgeService::CheckIsolation() {
 
 void EdgeService::RunMaintenance() {
   std::erase_if(calls_, [](const auto& entry) { return CanErase(entry.second); });
-  for (auto& [call_id, call] : calls_) {
-    call.SampleQuality();
-    call.UpdateMeetingNote();
-  }
+  for (auto& [call_id, call] : calls_) call.SampleQuality();
   for (auto& [connection_id, connection] : connections_)
     connection.RefreshResumeInfo(has_membership_changed_);
   has_membership_changed_ = false;

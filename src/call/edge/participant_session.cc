@@ -124,7 +124,8 @@ void ParticipantSession::SetUnconfirmed(bool is_unconfirmed) {
     call_.UpdateMember(participant_);
 }
 
-void ParticipantSession::MarkAsAnswered() {
+void ParticipantSession::MarkAsAnswered(uint64_t session_number) {
+  participant_.session_number = session_number;
   if (std::exchange(participant_.is_dialling, false) && is_member_) call_.UpdateMember(participant_);
 }
 
@@ -178,11 +179,6 @@ void ParticipantSession::StartAudioEgress() {
 }
 
 void ParticipantSession::HandleCallOverview(const Broadcast<CallOverview>& overview) {
-  // The response that names a newcomer's meeting precedes the first state of that meeting.
-  if (!has_overview_ && !participant_.IsResumed() && participant_.meeting &&
-      !participant_.meeting->is_recorded && call_.GetState().IsRecorded() &&
-      call_.GetState().meeting.value_or(Meeting()).start_time < participant_.meeting->start_time)
-    return;
   const auto is_other = [this](const Participant& publisher) { return publisher.id != participant_.id; };
   if (!std::exchange(has_overview_, true) && participant_.generation == 1 &&
       std::ranges::none_of(call_.GetState().publishers, is_other))
@@ -227,7 +223,7 @@ void ParticipantSession::PublishData(DataMessage message,
 
 void ParticipantSession::SetRecording(bool is_enabled, const std::function<void(const Status&)>& callback) {
   const SetRecordingRequest request{call_.GetCallId(), is_enabled, context_.scheduler.GetWallTime(),
-                                    participant_.join_time};
+                                    participant_.id};
   RunWhenAdmitted([this, request, callback](const Status& access) {
     if (!access) return callback(access);
     context_.messenger.Call(call_.GetControllerLink().GetControllerId(), request, kRecordingTimeout,
@@ -245,13 +241,6 @@ void ParticipantSession::HandleSettingsChange() {
   if (std::exchange(muted_kinds_, muted_kinds) == muted_kinds) return;
   AnnounceSources();
   observer_.HandleMutedKinds(muted_kinds_);
-}
-
-void ParticipantSession::HandleMeetingChange(const Meeting& meeting) {
-  participant_.meeting = meeting;
-  callbacks_.on_meeting_changed();
-  if (access_ == Access::kAdmitted && !has_overview_ && call_.GetOverview())
-    HandleCallOverview(*call_.GetOverview());
 }
 
 void ParticipantSession::CommitHandover() {

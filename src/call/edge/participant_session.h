@@ -26,8 +26,6 @@ class ParticipantSession final : private EdgeCall::Member {
     std::function<void(DepartureReason)> on_evicted;
     // See `EdgeCall::IsAdmitted`. Runs before the observer hears of the call.
     std::function<void()> on_admitted = [] {};
-    // See `CopyMeeting`.
-    std::function<void()> on_meeting_changed = [] {};
   };
 
   // `observer` must outlive the session.
@@ -55,8 +53,6 @@ class ParticipantSession final : private EdgeCall::Member {
     has_left_ = true;
     leave_age_ = leave_age;
   }
-  // Writes the meeting into the `participant` of a resume token or a room record.
-  void CopyMeeting(Participant& participant) const { participant.meeting = participant_.meeting; }
 
   VideoEgress& GetEgress() { return *egress_; }
   Status SetSourceEnabled(SourceKind kind, bool is_enabled);
@@ -64,8 +60,8 @@ class ParticipantSession final : private EdgeCall::Member {
   void SetSourcesHidden(bool is_hidden);
   // See `Participant::is_unconfirmed`.
   void SetUnconfirmed(bool is_unconfirmed);
-  // Ends `Participant::is_dialling`.
-  void MarkAsAnswered();
+  // Ends `Participant::is_dialling`, once the join is committed.
+  void MarkAsAnswered(uint64_t session_number);
 
   // The callbacks of these three do not run after the session's end.
   void FetchRosterPage(uint32_t offset, const std::function<void(const Result<RosterPage>&)>& callback);
@@ -94,7 +90,6 @@ class ParticipantSession final : private EdgeCall::Member {
   void HandleSuperseded() override;
   void HandleEviction(DepartureReason reason) override;
   void HandleSettingsChange() override;
-  void HandleMeetingChange(const Meeting& meeting) override;
   std::optional<StreamLocation> PredictSpeakerStream(const VideoSource& camera) const override {
     return egress_->PredictSpeakerStream(camera);
   }

@@ -30,28 +30,12 @@ struct EdgeReportResponse {
   ConnectionGenerations superseded_generations;
   // Set if the edge's settings are older.
   std::optional<CallSettings> settings;
-  // Pending handovers of participants whose current edge may not have reported to this controller yet.
-  ConnectionGenerations unlisted_handovers;
-  // Of the report's confirmed participants.
-  std::optional<Meeting> meeting;
-  // When an edge last reported a participant of the call.
-  std::optional<WallTime> presence_time;
+  // Connections that must wait: a handover of a participant whose current edge may not have reported yet, and
+  // a session whose return after a timeout is not committed yet.
+  ConnectionGenerations deferred_generations;
   std::vector<Rejoin> rejoins;
 
-  RONDE_SERIALIZE(state, superseded_generations, settings, unlisted_handovers, meeting, presence_time,
-                  rejoins)
-};
-
-// A connection that has ended and will not resume.
-struct Departure {
-  Participant participant;
-  DepartureReason reason = DepartureReason::kLeft;
-  // Absent in a report of release 0.2.0.
-  std::optional<WallTime> time;
-  // The connection has sent and received nothing of the call.
-  bool is_unadmitted = false;
-
-  RONDE_SERIALIZE(participant, reason, time, is_unadmitted)
+  RONDE_SERIALIZE(state, superseded_generations, settings, deferred_generations, rejoins)
 };
 
 // Everything that one edge node knows about a call. Sent on each change and each second.
@@ -62,6 +46,7 @@ struct EdgeReport {
   CallId call_id;
   // On the sender's monotonic clock. It orders the reports of one incarnation.
   Timestamp send_time;
+  // Each has a committed session, unless it `is_dialling`.
   std::vector<Participant> participants;
   std::set<RenditionKey> demanded_renditions;
   // The version of the edge's state, once the addressed controller has acknowledged a report.
@@ -71,27 +56,18 @@ struct EdgeReport {
   Epoch settings_version{};
   // Sent with `previous_state`.
   std::optional<CallSettings> previous_settings;
-  // Repeated until a controller has acknowledged them.
-  std::vector<Departure> departures;
-  // A client is connected whose handover is not committed. It needs the call's state, and is not listed.
-  bool has_pending_handover = false;
   // See DeliveryDecision.
   bool needs_h264_cameras = false;
   // For each composite that local participants receive or wait for: one of them, or two if there are more.
   std::set<std::pair<RenditionKey, ParticipantId>> composite_viewers;
-  // The connections behind `has_pending_handover`. Release 0.2.0 does not name them.
+  // Connections whose handover is not committed. They need the call's state, and are not listed.
   ConnectionGenerations pending_handovers;
-  // Sent with `previous_state`, which shows that its meeting was in progress only until this time.
-  std::optional<WallTime> previous_presence_time;
-  // When the connections of those `participants` ended who are in their grace period.
-  std::map<ParticipantId, WallTime> loss_times;
-  // Admitted participants whose grace period has passed without a response. Each has the time of its loss,
-  // and may still resume.
-  std::vector<Departure> unreported_losses;
+  // For those `participants` who are in their grace period: the time since the connection ended.
+  std::map<ParticipantId, TimeDelta> loss_ages;
 
   RONDE_SERIALIZE(call_id, send_time, participants, demanded_renditions, state_version, previous_state,
-                  settings_version, previous_settings, departures, has_pending_handover, needs_h264_cameras,
-                  composite_viewers, pending_handovers, previous_presence_time, loss_times, unreported_losses)
+                  settings_version, previous_settings, needs_h264_cameras, composite_viewers,
+                  pending_handovers, loss_ages)
 };
 
 struct CallStateUpdate {
@@ -111,21 +87,6 @@ struct SpeakerClaim {
   ParticipantId participant_id{};
 
   RONDE_SERIALIZE(call_id, participant_id)
-};
-
-// A participant with the grant starts or stops the call's recording.
-struct SetRecordingRequest {
-  static constexpr MessageType kType{"call.set_recording", Lane::kControl};
-  using Response = std::monostate;
-
-  CallId call_id;
-  bool is_enabled = false;
-  // When the edge received it. Absent in release 0.2.0.
-  std::optional<WallTime> time;
-  // Of the sender. Absent in release 0.2.0.
-  std::optional<WallTime> join_time;
-
-  RONDE_SERIALIZE(call_id, is_enabled, time, join_time)
 };
 
 struct RosterPage {

@@ -1,10 +1,11 @@
 #pragma once
 
+#include <limits>
 #include <optional>
 #include <string>
+#include <variant>
 #include <vector>
 
-#include "call/protocol/meeting.h"
 #include "media/model/rendition.h"
 #include "media/policy/delivery_decision.h"
 #include "recording/model/recording_types.h"
@@ -46,27 +47,26 @@ struct Participant {
   // A room that neither sends nor answers, or whose ACK or answer to a takeover is outstanding. It may have
   // hung up.
   bool is_unconfirmed = false;
-  // Absent until a controller has named it, and in a CallState.
-  std::optional<Meeting> meeting;
+  // Stored resume tokens and room records have a field with this number.
+  std::optional<std::monostate> reserved_field;
   // A room whose first INVITE may still be refused or cancelled. It replaces nobody, and causes no event.
   bool is_dialling = false;
   // A room can use several generations before it has joined.
   uint32_t join_generation = 1;
   std::optional<JoinSequence> join_sequence;
+  // The call's sequence number at the commit of the join. Zero before that.
+  uint64_t session_number = 0;
 
   bool IsResumed() const { return generation > join_generation; }
-  // Compares two sessions of one identity.
-  bool HasJoinedBefore(const Participant& other) const {
-    if (join_sequence && other.join_sequence && join_sequence->client_id == other.join_sequence->client_id)
-      return join_sequence->number < other.join_sequence->number;
-    return join_time < other.join_time;
+  // A join that is not committed follows all that are.
+  uint64_t GetSessionOrder() const {
+    return session_number != 0 ? session_number : std::numeric_limits<uint64_t>::max();
   }
-  Meeting GetMeeting() const { return meeting.value_or(Meeting{join_time}); }
   std::pair<WallTime, ParticipantId> GetJoinOrder() const { return {join_time, id}; }
   bool operator==(const Participant&) const = default;
   RONDE_SERIALIZE(id, generation, edge_node, identity, name, join_time, has_microphone, sources,
-                  composite_layout, encoder_node_hint, needs_participant_list, is_unconfirmed, meeting,
-                  is_dialling, join_generation, join_sequence)
+                  composite_layout, encoder_node_hint, needs_participant_list, is_unconfirmed, reserved_field,
+                  is_dialling, join_generation, join_sequence, session_number)
 };
 
 // What the controller tells the nodes that serve a call's participants. They hand it to the next
@@ -95,13 +95,7 @@ struct CallState {
   bool needs_h264_cameras = false;
   // Set while the recording is not being saved.
   std::optional<SaveFault> recording_fault;
-  // Absent while the call is empty, and in a state of release 0.2.0.
-  std::optional<Meeting> meeting;
-
-  // What the participants are told. It stays true while a new controller looks for the recording.
-  bool IsRecorded() const { return recording_id || (meeting && meeting->is_recorded); }
-
-  // The nodes with connections, for whose reports a successor waits. Release 0.2.0 does not list them.
+  // The nodes with connections, for whose reports a successor waits.
   std::vector<NodeIdentity> edge_nodes;
 
   // Returns the publishers and the attendees, in order of joining.
@@ -113,7 +107,7 @@ struct CallState {
   bool operator==(const CallState&) const = default;
   RONDE_SERIALIZE(controller, version, participant_count, active_speaker, publishers, audio_nodes, renditions,
                   recording_id, speaker_change_count, attendees, settings_version, recording_fault,
-                  needs_h264_cameras, meeting, edge_nodes)
+                  needs_h264_cameras, edge_nodes)
 };
 
 // Returns the stream that carries the loudest speakers of `call_id` whom `node` serves.

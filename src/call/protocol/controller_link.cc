@@ -15,8 +15,8 @@ constexpr TimeDelta kReportTimeout = kControlLaneLifetime;
 constexpr BackoffPolicy kRetryBackoff{.initial_delay = 30ms, .max_delay = 400ms};
 // Bounds the reporting cost of a large call, whose every report lists all its local participants.
 constexpr TimeDelta kSpacingPerParticipant = 200us;
-// While no controller answers. A departure beyond it is noticed by timeout.
-constexpr size_t kMaxDepartureCount = 1000;
+// A deferred connection waits for one commit, or for the report of another edge.
+constexpr TimeDelta kDeferralRetryDelay = 100ms;
 
 }  // namespace
 
@@ -72,15 +72,6 @@ void ControllerLink::HandleState(CallState state) {
   callbacks_.on_state_changed(state);
 }
 
-bool ControllerLink::ApplyNotice(const CallSettings& settings, const std::string& identity) {
-  EdgeReport report{call_id_, scheduler_.GetNow()};
-  callbacks_.fill_report(report);
-  ApplySettings(settings);
-  return std::ranges::any_of(report.participants, [&](const Participant& participant) {
-    return identity.empty() || participant.identity == identity;
-  });
-}
-
 void ControllerLink::ApplySettings(const CallSettings& settings) {
   if (settings.version <= settings_.version) return;
   settings_ = settings;
@@ -88,20 +79,14 @@ void ControllerLink::ApplySettings(const CallSettings& settings) {
   ScheduleReport();  // Confirms the version.
 }
 
-void ControllerLink::AddDeparture(Departure departure) {
-  if (!departure.time) departure.time = scheduler_.GetWallTime();
-  if (departures_.size() < kMaxDepartureCount) departures_.push_back(std::move(departure));
-  ScheduleReport();
-}
-
 void ControllerLink::SendReport() {
   // The report would continue a recorded meeting whose participants are gone.
-  if (state_.IsRecorded() && callbacks_.is_catching_up())
+  if (state_.recording_id && callbacks_.is_catching_up())
     return report_timer_.StartAfter(kRetryBackoff.initial_delay);
   const Timestamp now = scheduler_.GetNow();
   EdgeReport report{call_id_, now};
   callbacks_.fill_report(report);
-  has_participants_ = !report.participants.empty() || report.has_pending_handover;
+  has_participants_ = !report.participants.empty() || !report.pending_handovers.empty();
   is_tracked_ &= has_participants_;
   reported_generations_ = report.pending_handovers;
   for (const Participant& participant : report.participants)
@@ -110,12 +95,9 @@ void ControllerLink::SendReport() {
     report.state_version = state_.version;
   } else if (state_.version > 0) {
     report.previous_state = state_;
-    report.previous_presence_time = presence_time_;
     report.previous_settings = settings_;
   }
   report.settings_version = settings_.version;
-  report.departures = departures_;
-  reported_departure_count_ = departures_.size();
   has_changes_ = false;
   is_in_flight_ = true;
   earliest_report_time_ = now + kSpacingPerParticipant * (1 + std::ssize(report.participants));
@@ -134,8 +116,8 @@ void ControllerLink::HandleResponse(Result<EdgeReportResponse> response) {
   retry_backoff_.Reset();
   report_timer_.StartAfter(kRefreshInterval);
   if (has_changes_) ScheduleReport();
-  departures_.erase(departures_.begin(),
-                    departures_.begin() + static_cast<ptrdiff_t>(reported_departure_count_));
+  if (!response->deferred_generations.empty())
+    report_timer_.StartNoLaterThan(scheduler_.GetNow() + kDeferralRetryDelay);
   for (const Rejoin& rejoin : response->rejoins) callbacks_.on_rejoin(rejoin);
   if (response->settings) ApplySettings(*response->settings);
   callbacks_.on_acknowledged();
@@ -143,16 +125,15 @@ void ControllerLink::HandleResponse(Result<EdgeReportResponse> response) {
   for (const auto& [participant_id, generation] : response->superseded_generations) {
     callbacks_.on_superseded(participant_id, generation);
   }
-  presence_time_ = response->presence_time;
-  if (response->meeting) callbacks_.on_meeting_named(*response->meeting);
-  // A controller of release 0.2.0 forgets an edge whose connections it has all refused.
+  // A controller forgets an edge whose connections it has all refused.
   is_tracked_ = std::ranges::any_of(reported_generations_, [&](const auto& connection) {
     return std::ranges::count(response->superseded_generations, connection) == 0;
   });
   std::erase_if(reported_generations_, [&](const auto& connection) {
     return std::ranges::count(response->superseded_generations, connection) > 0 ||
-           std::ranges::count(response->unlisted_handovers, connection) > 0;
+           std::ranges::count(response->deferred_generations, connection) > 0;
   });
+  callbacks_.on_deferred(response->deferred_generations);
   callbacks_.on_accepted(std::exchange(reported_generations_, {}));
 }
 

@@ -31,8 +31,8 @@ class ControllerLink {
     std::function<void()> on_acknowledged = [] {};
     // The controller has accepted these connections of a report. Runs after the other callbacks.
     std::function<void(const ConnectionGenerations&)> on_accepted = [](const ConnectionGenerations&) {};
-    // The controller has named the meeting of the last report's participants.
-    std::function<void(const Meeting&)> on_meeting_named = [](const Meeting&) {};
+    // These connections must wait, even if the controller then stops answering.
+    std::function<void(const ConnectionGenerations&)> on_deferred = [](const ConnectionGenerations&) {};
     std::function<void(const Rejoin&)> on_rejoin = [](const Rejoin&) {};
     // Returns true while the node may not have read the leaves and losses of a pause.
     std::function<bool()> is_catching_up = [] { return false; };
@@ -53,11 +53,8 @@ class ControllerLink {
   }
   void HandleMembershipChange();
   void HandleState(CallState state);
-  // Applies settings that arrive from another node than the controller. Returns whether `identity`, or anyone
-  // if it is empty, was a local participant.
-  bool ApplyNotice(const CallSettings& settings, const std::string& identity);
-  // Its `time` defaults to now.
-  void AddDeparture(Departure departure);
+  // Ignores settings that are not newer.
+  void ApplySettings(const CallSettings& settings);
 
   const CallState& GetState() const { return state_; }
   // Empty until the controller has answered.
@@ -66,7 +63,6 @@ class ControllerLink {
   NodeId GetControllerId() const { return controller_.id; }
 
  private:
-  void ApplySettings(const CallSettings& settings);
   void SendReport();
   void HandleResponse(Result<EdgeReportResponse> response);
 
@@ -78,9 +74,6 @@ class ControllerLink {
   NodeIdentity controller_;
   CallState state_;
   CallSettings settings_;
-  std::vector<Departure> departures_;
-  std::optional<WallTime> presence_time_;
-  size_t reported_departure_count_ = 0;
   bool has_changes_ = false;
   bool has_participants_ = false;  // As last reported.
   ConnectionGenerations reported_generations_;

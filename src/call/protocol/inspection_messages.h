@@ -53,8 +53,6 @@ struct DescribeCallRequest {
 };
 
 struct SettingsOutcome {
-  // Whether the notice's identity was in the call, or anyone if it has none.
-  bool was_connected = false;
   // Edges with participants of the call that have not confirmed the settings.
   std::vector<NodeId> unreachable_nodes;
   // The controller has taken the call over, and any node may be an edge that has not reported since.
@@ -62,11 +60,11 @@ struct SettingsOutcome {
   // The nodes of the call's composites, which must confirm too.
   std::vector<NodeId> composite_nodes;
 
-  RONDE_SERIALIZE(was_connected, unreachable_nodes, may_have_unknown_edges, composite_nodes)
+  RONDE_SERIALIZE(unreachable_nodes, may_have_unknown_edges, composite_nodes)
 };
 
 // The response is true if the receiver has `view_version`, and has reported each of its calls that the sender
-// controls. Release 0.2.0 has no handler.
+// controls.
 struct EdgeCoverageRequest {
   static constexpr MessageType kType{"call.edge_coverage", Lane::kControl};
   using Response = bool;
@@ -76,16 +74,15 @@ struct EdgeCoverageRequest {
   RONDE_SERIALIZE(view_version)
 };
 
-// Tells a node of settings that are durable. Only the call's controller answers without an error.
+// Tells a node of settings that are committed. Only the call's controller answers without an error.
 struct CallSettingsNotice {
   static constexpr MessageType kType{"call.settings_notice", Lane::kControl};
   using Response = SettingsOutcome;
 
   CallId call_id;
   CallSettings settings;
-  std::string identity;
 
-  RONDE_SERIALIZE(call_id, settings, identity)
+  RONDE_SERIALIZE(call_id, settings)
 };
 
 // The decision for one video slot.

@@ -13,7 +13,7 @@ struct StoredCall {
   RONDE_SERIALIZE(settings, has_active_recording)
 };
 
-// Any node answers it. An edge asks its own node, because release 0.2.0 lacks this request.
+// Any node answers it, without the call's controller.
 struct StoredCallRequest {
   static constexpr MessageType kType{"call.stored_call", Lane::kBulk};
   using Response = StoredCall;

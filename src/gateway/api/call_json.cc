@@ -45,19 +45,17 @@ json::object ToCallJson(const CallId& call_id, const CallSummary* summary, const
   const std::string_view idle_state = settings.creation_time ? "created" : "empty";
   json::object call = summary != nullptr
                           ? ToJson(*summary)
-                          : ToInactiveCallJson(call_id, settings.has_ended ? "ended" : idle_state);
+                          : ToInactiveCallJson(call_id, settings.end_time ? "ended" : idle_state);
   call["created_at_us"] = ToNullable(settings.creation_time);
-  call["ended_at_us"] = ToNullable(settings.has_ended ? settings.end_time : std::nullopt);
-  call["expires_at_us"] =
-      ToNullable(settings.version != Epoch{} ? std::optional(settings.expiry_time) : std::nullopt);
+  call["ended_at_us"] = ToNullable(settings.end_time);
+  call["expires_at_us"] = ToNullable(settings.expiry_time);
   call["layout"] = nullptr;
   if (settings.layout) call["layout"] = settings.layout == CompositeLayout::kGrid ? "grid" : "speaker";
-  call["removed_identities"] =
-      json::array(settings.removed_identities.begin(), settings.removed_identities.end());
+  call["removed_identities"] = ToJsonArray(settings.removals, [](const auto& entry) { return entry.first; });
   return call;
 }
 
-json::object ToParticipantPageJson(const CallDescription& description, WallTime now) {
+json::object ToParticipantPageJson(const CallDescription& description) {
   const auto convert = [&](const Participant& participant) {
     std::set<SourceKind> kinds;
     for (const VideoSource& source : participant.sources) kinds.insert(source.id.kind);
@@ -65,7 +63,7 @@ json::object ToParticipantPageJson(const CallDescription& description, WallTime 
     json::object fields = ConvertParticipant(participant);
     fields["joined_at_us"] = ToMicroseconds(participant.join_time);
     fields["sources"] = ToJson(kinds);
-    fields["muted"] = ToJson(description.settings.GetMutedKinds(participant.identity, now));
+    fields["muted"] = ToJson(description.settings.GetMutedKinds(participant.identity));
     fields["is_active_speaker"] = description.active_speaker == participant.id;
     return fields;
   };

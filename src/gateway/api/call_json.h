@@ -15,7 +15,7 @@ boost::json::object ToCallJson(const CallId& call_id, const CallSummary* summary
                                const CallSettings& settings);
 boost::json::array ToJson(const std::set<SourceKind>& kinds);
 
-boost::json::object ToParticipantPageJson(const CallDescription& description, WallTime now);
+boost::json::object ToParticipantPageJson(const CallDescription& description);
 // The fields that every listing of participants has.
 boost::json::object ConvertParticipant(const Participant& participant);
 boost::json::value GetNextStartAfter(const CallDescription& description);

@@ -1,5 +1,6 @@
 #include "gateway/api/call_listing_route.h"
 
+#include "call/state/call_keys.h"
 #include "gateway/api/call_json.h"
 #include "gateway/api/json_conversion.h"
 #include "gateway/api/page_query.h"
@@ -56,7 +57,15 @@ void RespondIfComplete(CallListing& listing) {
                         {"is_metadata_store_reachable", created_call_ids.IsOk()}}));
 }
 
-void ListCalls(ClusterSurvey& survey, SettingsStore& settings_store, const ApiRequest& request,
+Result<std::vector<CallId>> ListCallIds(const Result<MetadataResponse>& response) {
+  if (!response) return response.GetError();
+  std::vector<CallId> call_ids;
+  for (const MetadataEntry& entry : response->reads.at(0))
+    call_ids.push_back(entry.key.substr(kCreatedCallPrefix.size()));
+  return call_ids;
+}
+
+void ListCalls(ClusterSurvey& survey, MetadataStore& metadata_store, const ApiRequest& request,
                HttpResponder responder) {
   const Result<PageQuery> query = ParsePageQuery(request, "search");
   if (!query) return responder(MakeErrorResponse(query.GetError()));
@@ -73,17 +82,19 @@ void ListCalls(ClusterSurvey& survey, SettingsStore& settings_store, const ApiRe
     listing->survey = std::move(result);
     RespondIfComplete(*listing);
   });
-  settings_store.ListCreatedCalls(query->start_after, created_limit,
-                                  [listing](Result<std::vector<CallId>> call_ids) {
-                                    listing->created_call_ids = std::move(call_ids);
-                                    RespondIfComplete(*listing);
-                                  });
+  const MetadataRange range{
+      std::string(kCreatedCallPrefix), true,
+      query->start_after.empty() ? "" : GetCallKey(kCreatedCallPrefix, query->start_after), created_limit};
+  metadata_store.ExecuteTransaction({.reads = {range}}, [listing](const Result<MetadataResponse>& response) {
+    listing->created_call_ids = ListCallIds(response);
+    RespondIfComplete(*listing);
+  });
 }
 
 }  // namespace
 
-void AddCallListingRoute(HttpRouter& router, ClusterSurvey& survey, SettingsStore& settings_store) {
-  router.AddRoute("GET", "/v1/calls", std::bind_front(ListCalls, std::ref(survey), std::ref(settings_store)));
+void AddCallListingRoute(HttpRouter& router, ClusterSurvey& survey, MetadataStore& metadata_store) {
+  router.AddRoute("GET", "/v1/calls", std::bind_front(ListCalls, std::ref(survey), std::ref(metadata_store)));
 }
 
 }  // namespace ronde

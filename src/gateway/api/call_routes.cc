@@ -4,11 +4,14 @@
 
 #include <boost/json/serialize.hpp>
 
+#include "call/controller/command_client.h"
 #include "call/protocol/controller_link.h"
 #include "gateway/api/call_json.h"
 #include "gateway/api/explanation_json.h"
 #include "gateway/api/json_conversion.h"
 #include "gateway/api/page_query.h"
+#include "gateway/api/recording_requests.h"
+#include "gateway/api/recording_routes.h"
 
 // See base/io/task.h for why no temporary is part of a co_await expression.
 namespace ronde {
@@ -28,25 +31,24 @@ json::object ToCallJson(const CallDescription& description) {
                     description.settings);
 }
 
-json::object DescribeIdentity(const CallSettingsNotice& notice, const SettingsOutcome& outcome,
-                              WallTime now) {
-  return {{"call_id", notice.call_id},
-          {"identity", notice.identity},
-          {"was_connected", outcome.was_connected},
-          {"unreachable_nodes", ToIdArray(outcome.unreachable_nodes)},
-          {"is_removed", notice.settings.removed_identities.contains(notice.identity)},
-          {"muted", ToJson(notice.settings.GetMutedKinds(notice.identity, now))}};
+json::object DescribeIdentity(const SettingsRequest& request, const CommandResponse& response) {
+  const std::string& identity = request.change.identity;
+  return {{"call_id", request.call_id},
+          {"identity", identity},
+          {"was_connected", response.result.was_connected},
+          {"unreachable_nodes", json::array()},
+          {"is_removed", response.settings.removals.contains(identity)},
+          {"muted", ToJson(response.settings.GetMutedKinds(identity))}};
 }
 
 }  // namespace
 
-CallRoutes::CallRoutes(const ControllerContext& context, SettingsStore& settings_store, ClusterSurvey& survey,
+CallRoutes::CallRoutes(const ControllerContext& context, ClusterSurvey& survey,
                        RecordingService& recording_service)
     : context_(context),
-      settings_store_(settings_store),
       recording_service_(recording_service),
       survey_(survey),
-      settings_publisher_(context, settings_store, survey, recording_service),
+      settings_publisher_(context, survey),
       tasks_(context.scheduler) {}
 
 void CallRoutes::AddRoutes(HttpRouter& router) {
@@ -55,7 +57,7 @@ void CallRoutes::AddRoutes(HttpRouter& router) {
     router.AddTaskRoute(method, fmt::format("/v1/calls{}", suffix), tasks_, std::move(handler));
   };
   const auto add_action = [&](std::string_view suffix, SettingsAction action) {
-    add_route("POST", suffix, std::bind_front(&CallRoutes::ChangeSettings, this, action));
+    add_route("POST", suffix, std::bind_front(&CallRoutes::ApplyChange, this, action));
   };
   add_route("GET", "/{id}", std::bind_front(&CallRoutes::GetCall, this));
   add_route("GET", "/{id}/participants", std::bind_front(&CallRoutes::ListParticipants, this));
@@ -66,6 +68,10 @@ void CallRoutes::AddRoutes(HttpRouter& router) {
   add_action("/{id}/participants/{identity}/mute", SettingsAction::kMute);
   add_action("/{id}/participants/{identity}/remove", SettingsAction::kRemove);
   add_action("/{id}/participants/{identity}/readmit", SettingsAction::kReadmit);
+  router.AddTaskRoute("POST", "/v1/recordings", tasks_,
+                      std::bind_front(&CallRoutes::RequestRecordingStart, this));
+  router.AddTaskRoute("POST", "/v1/recordings/{id}/stop", tasks_,
+                      std::bind_front(&CallRoutes::RequestRecordingStop, this));
 }
 
 template <typename Request>
@@ -91,15 +97,13 @@ Task<Result<CallDescription>> CallRoutes::DescribeCall(DescribeCallRequest reque
   Result<std::optional<CallDescription>> description = co_await CallController(request);
   if (!description) co_return description.GetError();
   if (*description) co_return std::move(**description);
-  Channel<Result<CallSettings>> reads;
-  settings_store_.ReadSettings(request.call_id, reads.CreateCallback());
-  const Result<CallSettings> settings = co_await reads.Receive();
-  if (!settings) co_return settings.GetError();
-  if (settings->version == Epoch{}) {
+  const Result<CallRecord> record = co_await ReadStoredCall(context_, request.call_id);
+  if (!record) co_return record.GetError();
+  if (!record->settings.expiry_time) {
     co_return Error{ErrorCode::kNotFound,
                     fmt::format("call_id={} has no participants, and was not created", request.call_id)};
   }
-  co_return CallDescription{.summary = {request.call_id}, .settings = *settings};
+  co_return CallDescription{.summary = {request.call_id}, .settings = record->settings};
 }
 
 CallRoutes::Response CallRoutes::GetCall(ApiRequest request) {
@@ -117,7 +121,7 @@ CallRoutes::Response CallRoutes::ListParticipants(ApiRequest request) {
                                          static_cast<uint32_t>(query->limit)};
   const Result<CallDescription> description = co_await DescribeCall(page_request);
   if (!description) co_return description.GetError();
-  co_return ToParticipantPageJson(*description, context_.scheduler.GetWallTime());
+  co_return ToParticipantPageJson(*description);
 }
 
 CallRoutes::Response CallRoutes::ExplainCall(ApiRequest request) {
@@ -165,59 +169,66 @@ CallRoutes::Response CallRoutes::ExplainCall(ApiRequest request) {
   co_return ToExplanationJson(*description, subscribers, survey.records, unreachable_nodes);
 }
 
-CallRoutes::Response CallRoutes::ChangeSettings(SettingsAction action, ApiRequest api_request) {
+CallRoutes::Response CallRoutes::RequestRecordingStart(ApiRequest request) {
+  const Result<CallId> call_id = ParseStartRequest(request);
+  if (!call_id) co_return call_id.GetError();
+  const CommandRequest::Action start = RecordingStartRequest();
+  const Result<CommandResponse> response = co_await ExecuteCommand(context_, *call_id, start);
+  if (!response) co_return response.GetError();
+  const Result<RecordingSummary> summary =
+      co_await recording_service_.ReadSummary(*response->result.recording_id);
+  if (!summary) co_return summary.GetError();
+  co_return ToRecordingJson(*summary);
+}
+
+CallRoutes::Response CallRoutes::RequestRecordingStop(ApiRequest request) {
+  if (const Status status = request.CheckNoArguments(); !status) co_return status.GetError();
+  const RecordingId recording_id = request.path_parameters.at("id");
+  Result<RecordingSummary> summary = co_await recording_service_.ReadSummary(recording_id);
+  if (!summary) co_return summary.GetError();
+  if (!summary->stop_time) {
+    const CommandRequest::Action stop = RecordingStopRequest{recording_id};
+    const Result<CommandResponse> response = co_await ExecuteCommand(context_, summary->call_id, stop);
+    if (!response) co_return response.GetError();
+  }
+  Channel<Result<RecordingSummary>> stops;
+  recording_service_.WaitForStop(recording_id, stops.CreateCallback());
+  summary = co_await stops.Receive();
+  if (!summary) co_return summary.GetError();
+  co_return ToRecordingJson(*summary);
+}
+
+CallRoutes::Response CallRoutes::ApplyChange(SettingsAction action, ApiRequest api_request) {
   Result<SettingsRequest> request = SettingsRequest::Parse(action, api_request);
   if (!request) co_return request.GetError();
   if (request->call_id.empty())
     request->call_id = fmt::format("call-{:016x}", context_.scheduler.GenerateRandom());
-  // A call that seems absent may be failing over, so it is not a reason to refuse.
-  Channel<Result<CallSettings>> updates;
-  settings_store_.UpdateSettings(
-      request->call_id,
-      [change = *request, &scheduler = context_.scheduler](CallSettings& settings) {
-        return change.ApplyTo(settings, scheduler.GetWallTime());
-      },
-      updates.CreateCallback());
-  const Result<CallSettings> settings = co_await updates.Receive();
-  if (!settings && settings.GetError().code == ErrorCode::kUnavailable) {
-    co_return Error{
-        ErrorCode::kUnavailable,
-        "it is unknown whether the change is stored, so repeat the request: " + settings.GetError().message};
-  }
-  if (!settings) co_return settings.GetError();
+  const CommandRequest::Action change = request->change;
+  const Result<CommandResponse> response = co_await ExecuteCommand(context_, request->call_id, change);
+  if (!response) co_return response.GetError();
   context_.counters.Increment("api_call_settings_changes");
 
-  const CallSettingsNotice notice{request->call_id, *settings, request->identity};
-  // It finds the recording before the controller stops it, and so can wait for the last frames.
-  std::optional<Task<Status>> stop;
-  if (action == SettingsAction::kEnd)
-    stop.emplace(StopActiveRecording({notice.call_id, settings->GetLastEndTime(), settings->version}));
-  const SettingsOutcome outcome = co_await settings_publisher_.PublishSettings(notice);
-  if (!outcome.unreachable_nodes.empty()) {
+  Channel<Result<RecordingSummary>> stops;
+  if (response->result.recording_id)
+    recording_service_.WaitForStop(*response->result.recording_id, stops.CreateCallback());
+  const CallSettingsNotice notice{request->call_id, response->settings};
+  const std::vector<NodeId> unreachable_nodes = co_await settings_publisher_.PublishSettings(notice);
+  if (!unreachable_nodes.empty()) {
     co_return Error{
         ErrorCode::kUnavailable,
         fmt::format(
             "the change is stored and will take effect, but it is unknown whether it has on node_ids={}",
-            json::serialize(ToIdArray(outcome.unreachable_nodes)))};
+            json::serialize(ToIdArray(unreachable_nodes)))};
   }
-  if (!notice.identity.empty()) co_return DescribeIdentity(notice, outcome, context_.scheduler.GetWallTime());
-  if (stop) {
-    const Status status = co_await *stop;
-    if (!status) co_return status.GetError();
-  }
+  if (!request->change.identity.empty()) co_return DescribeIdentity(*request, *response);
+  if (response->result.recording_id) std::ignore = co_await stops.Receive();
   const DescribeCallRequest describe_request{notice.call_id};
   const Result<CallDescription> description = co_await DescribeCall(describe_request);
   if (!description) co_return description.GetError();
   json::object call = ToCallJson(*description);
-  if (action == SettingsAction::kEnd) call["had_participants"] = outcome.was_connected;
-  call["unreachable_nodes"] = ToIdArray(outcome.unreachable_nodes);
+  if (action == SettingsAction::kEnd) call["had_participants"] = response->result.was_connected;
+  call["unreachable_nodes"] = json::array();
   co_return call;
-}
-
-Task<Status> CallRoutes::StopActiveRecording(StopRequest request) {
-  Channel<Status> stops;
-  recording_service_.StopCallRecording(request, stops.CreateCallback());
-  co_return co_await stops.Receive();
 }
 
 }  // namespace ronde

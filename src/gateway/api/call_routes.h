@@ -1,7 +1,6 @@
 #pragma once
 
 #include "base/io/task.h"
-#include "call/controller/settings_store.h"
 #include "call/protocol/inspection_messages.h"
 #include "gateway/api/settings_publisher.h"
 #include "gateway/api/settings_request.h"
@@ -13,8 +12,7 @@ namespace ronde {
 class CallRoutes {
  public:
   // The arguments must outlive this object, and this object the router's use.
-  CallRoutes(const ControllerContext& context, SettingsStore& settings_store, ClusterSurvey& survey,
-             RecordingService& recording_service);
+  CallRoutes(const ControllerContext& context, ClusterSurvey& survey, RecordingService& recording_service);
 
   void AddRoutes(HttpRouter& router);
 
@@ -26,15 +24,15 @@ class CallRoutes {
   Task<Result<typename Request::Response>> CallController(Request request);
   // Fails with kNotFound if the call has neither participants nor settings.
   Task<Result<CallDescription>> DescribeCall(DescribeCallRequest request);
-  Task<Status> StopActiveRecording(StopRequest request);
 
   Response GetCall(ApiRequest request);
   Response ListParticipants(ApiRequest request);
   Response ExplainCall(ApiRequest request);
-  Response ChangeSettings(SettingsAction action, ApiRequest api_request);
+  Response RequestRecordingStart(ApiRequest request);
+  Response RequestRecordingStop(ApiRequest request);
+  Response ApplyChange(SettingsAction action, ApiRequest api_request);
 
-  const ControllerContext context_;
-  SettingsStore& settings_store_;
+  const ControllerContext& context_;
   RecordingService& recording_service_;
   ClusterSurvey& survey_;
   SettingsPublisher settings_publisher_;

@@ -33,8 +33,7 @@ class SurveyedCluster {
           ClusterSurvey::Sources{[&node] { return NodeStatus{node.record.identity.id, true}; },
                                  std::bind_front(ListCalls, std::cref(calls_by_node[index]))});
     }
-    settings_store_.emplace(contexts_.front(), first.host.GetMetadataStore());
-    AddCallListingRoute(router_, surveys_.front(), *settings_store_);
+    AddCallListingRoute(router_, surveys_.front(), first.host.GetMetadataStore());
     routes_.emplace(contexts_.front(), surveys_.front(), first.host.GetMetadataStore()).AddRoutes(router_);
   }
 
@@ -82,7 +81,6 @@ class SurveyedCluster {
 
   std::deque<ControllerContext> contexts_;
   std::deque<ClusterSurvey> surveys_;
-  std::optional<SettingsStore> settings_store_;
   std::optional<ClusterRoutes> routes_;
   HttpRouter router_{"key"};
 };

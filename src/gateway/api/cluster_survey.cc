@@ -32,7 +32,6 @@ void MergeSurvey(Survey& total, Survey part) {
   std::ranges::move(part.calls, std::back_inserter(total.calls));
   std::ranges::copy(part.unreachable_nodes, std::back_inserter(total.unreachable_nodes));
   total.records.Merge(std::move(part.records));
-  total.was_connected |= part.was_connected;
   total.are_calls_moving |= part.are_calls_moving;
   if (part.last_call_id && (!total.last_call_id || *part.last_call_id < *total.last_call_id))
     total.last_call_id = std::move(part.last_call_id);
@@ -155,7 +154,10 @@ Status ClusterSurvey::CheckLease() const {
 
 Survey ClusterSurvey::SurveyLocalNode(const SurveyRequest& request) const {
   if (request.record_query) return {.records = sources_.find_records(*request.record_query)};
-  if (request.notice) return {.was_connected = sources_.apply_notice(*request.notice)};
+  if (request.notice) {
+    sources_.apply_notice(*request.notice);
+    return {};
+  }
   if (request.calls_per_node == 0) return {.nodes = {sources_.get_node_status()}};
   if (!CheckLease()) return {.unreachable_nodes = {context_.membership.GetSelf().identity.id}};
   Survey survey{.calls = sources_.list_calls(request.start_after,

@@ -41,12 +41,11 @@ struct Survey {
   // Absent if no call follows `calls`.
   std::optional<CallId> last_call_id;
   std::vector<NodeId> unreachable_nodes;
-  bool was_connected = false;  // For a notice: as in SettingsOutcome.
   CallRecords records;
   // `calls` may lack a call or a participant, because a controller has just moved.
   bool are_calls_moving = false;
 
-  RONDE_SERIALIZE(nodes, calls, last_call_id, unreachable_nodes, was_connected, records, are_calls_moving)
+  RONDE_SERIALIZE(nodes, calls, last_call_id, unreachable_nodes, records, are_calls_moving)
 };
 
 struct SurveyRequest {
@@ -73,8 +72,7 @@ class ClusterSurvey {
   struct Sources {
     std::function<NodeStatus()> get_node_status;
     std::function<std::vector<CallSummary>(const CallId& start_after, size_t max_count)> list_calls;
-    // Returns the value for `Survey::was_connected`.
-    std::function<bool(const CallSettingsNotice&)> apply_notice;
+    std::function<void(const CallSettingsNotice&)> apply_notice;
     std::function<CallRecords(const CallRecordQuery&)> find_records;
     std::function<bool()> are_calls_moving = [] { return false; };
   };

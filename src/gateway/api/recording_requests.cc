@@ -64,7 +64,11 @@ Result<CallId> ParseStartRequest(const ApiRequest& request) {
   const boost::json::value* call_id = body->if_contains("call_id");
   if (call_id == nullptr || !call_id->is_string())
     return Error{ErrorCode::kInvalidArgument, "the request body needs the string field \"call_id\""};
-  return CallId(call_id->get_string());
+  const CallId value(call_id->get_string());
+  if (const Status status = ValidateCallId(value); !status) return status.GetError();
+  if (value == kArchiveCallId)
+    return Error{ErrorCode::kInvalidArgument, fmt::format("call_id={} is reserved", value)};
+  return value;
 }
 
 Result<RecordingQuery> ParseListRequest(const ApiRequest& request) {

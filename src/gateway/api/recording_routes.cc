@@ -21,19 +21,7 @@ json::value ToNullableName(const std::optional<Enum>& value) {
 
 json::object ToJson(std::monostate) { return {}; }
 
-json::object ToJson(const RecordingSummary& summary) {
-  return {{"recording_id", summary.id},
-          {"call_id", summary.call_id},
-          {"state", GetName(summary.state)},
-          {"health", GetName(summary.health)},
-          {"not_saving_reason", ToNullableName(summary.save_fault)},
-          {"stop_reason", ToNullableName(summary.stop_reason)},
-          {"started_at_us", ToMicroseconds(summary.start_time)},
-          {"stopped_at_us", ToNullable(summary.stop_time)},
-          {"writer_node", ToNullable(summary.writer_node)},
-          {"replicas", ToIdArray(summary.replicas)},
-          {"upload", ToUploadJson(summary.uploaded_copy)}};
-}
+json::object ToJson(const RecordingSummary& summary) { return ToRecordingJson(summary); }
 
 json::object ToJson(const RecordingPage& page) {
   json::array recordings;
@@ -99,12 +87,21 @@ auto RespondWithJson(HttpResponder responder) {
 
 }  // namespace
 
+json::object ToRecordingJson(const RecordingSummary& summary) {
+  return {{"recording_id", summary.id},
+          {"call_id", summary.call_id},
+          {"state", GetName(summary.state)},
+          {"health", GetName(summary.health)},
+          {"not_saving_reason", ToNullableName(summary.save_fault)},
+          {"stop_reason", ToNullableName(summary.stop_reason)},
+          {"started_at_us", ToMicroseconds(summary.start_time)},
+          {"stopped_at_us", ToNullable(summary.stop_time)},
+          {"writer_node", ToNullable(summary.writer_node)},
+          {"replicas", ToIdArray(summary.replicas)},
+          {"upload", ToUploadJson(summary.uploaded_copy)}};
+}
+
 void AddRecordingRoutes(HttpRouter& router, RecordingService& service) {
-  router.AddRoute("POST", "/v1/recordings", [&service](const ApiRequest& request, HttpResponder responder) {
-    const Result<CallId> call_id = ParseStartRequest(request);
-    if (!call_id) return responder(MakeErrorResponse(call_id.GetError()));
-    service.StartRecording(*call_id, RespondWithJson(std::move(responder)));
-  });
   router.AddRoute("GET", "/v1/recordings", [&service](const ApiRequest& request, HttpResponder responder) {
     const Result<RecordingQuery> query = ParseListRequest(request);
     if (!query) return responder(MakeErrorResponse(query.GetError()));
@@ -131,7 +128,6 @@ void AddRecordingRoutes(HttpRouter& router, RecordingService& service) {
         (service.*operation)(request.path_parameters.at("id"), RespondWithJson(std::move(responder)));
       });
   add_recording_route("DELETE", "/v1/recordings/{id}", &RecordingService::DeleteRecording);
-  add_recording_route("POST", "/v1/recordings/{id}/stop", &RecordingService::StopRecording);
   add_recording_route("POST", "/v1/recordings/{id}/verify", &RecordingService::VerifyRecording);
 
   router.AddRoute(

@@ -5,7 +5,10 @@
 
 namespace ronde {
 
-// Adds the routes under /v1/recordings (docs/integrate/recording.md). `service` must outlive `router`.
+boost::json::object ToRecordingJson(const RecordingSummary& summary);
+
+// Adds the routes under /v1/recordings (docs/integrate/recording.md), except start and stop, which are
+// commands of the recording's call. `service` must outlive `router`.
 void AddRecordingRoutes(HttpRouter& router, RecordingService& service);
 
 }  // namespace ronde

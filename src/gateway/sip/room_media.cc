@@ -126,7 +126,8 @@ void RoomMedia::UpdateParticipant() {
   if (record_.term == 0 || is_started_) participant.is_dialling = !is_started_;
   if (!participant_) {
     // Until the controller has named the meeting, it may know no earlier generation as joined.
-    if (record_.term == 0 && !participant.meeting) participant.join_generation = participant.generation;
+    if (record_.term == 0 && participant.session_number == 0)
+      participant.join_generation = participant.generation;
     participant_.emplace(context_, record_.admission, connection_, record_.composite_time, callbacks_);
     if (const auto time = std::exchange(record_.claim_time, std::nullopt))
       participant_->HandlePreviousOwnerEnd(*time);
@@ -278,7 +279,6 @@ bool RoomMedia::IsReceivingVideo() const {
 void RoomMedia::SaveParticipantState() {
   if (!participant_) return;
   record_.composite_time = participant_->GetCompositeTime();
-  participant_->CopyMeeting(record_.admission.participant);
 }
 
 void RoomMedia::UpdateRecord() {

@@ -49,7 +49,6 @@ void RoomParticipant::ApplyDescription(const SipDescription& remote, bool is_sta
   // A new room shows no tile before it is admitted; a resumed one keeps its tile.
   const bool is_hidden = presence != RoomPresence::kSending || (!is_started && !is_resumed_);
   session_.SetUnconfirmed(presence == RoomPresence::kLost || !is_started);
-  if (is_started) session_.MarkAsAnswered();
   session_.SetSourcesHidden(is_hidden);
   RONDE_CHECK(session_.SetSourceEnabled(SourceKind::kCamera, video && video->is_sending));
   RONDE_CHECK(session_.SetSourceEnabled(SourceKind::kMicrophone, audio && audio->is_sending));

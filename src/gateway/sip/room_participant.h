@@ -50,7 +50,6 @@ class RoomParticipant final : private ParticipantObserver, private MediaConnecti
   void HandleEstimateChange() { session_.GetEgress().UpdateSlots(); }
   // Without this, the room counts as disconnected once this object is destroyed.
   void MarkAsLeft(std::optional<TimeDelta> leave_age) { session_.MarkAsLeft(leave_age); }
-  void CopyMeeting(Participant& participant) const { session_.CopyMeeting(participant); }
   std::optional<CaptureTime> GetCompositeTime() const { return composite_time_; }
 
  private:

@@ -16,10 +16,9 @@ constexpr size_t kMaxFailedStandbys = 8;
 // A successor can do without the changes of the other fields.
 Bytes SerializeDurableState(const RoomRecord& record) {
   const Participant& participant = record.admission.participant;
-  const WallTime meeting_start_time = participant.GetMeeting().start_time;
   return Serialize(std::tuple(record.remote_sdp, record.dialog.remote_target, record.dialog.next_hop,
-                              record.session_timer.interval, record.origin.version, meeting_start_time,
-                              participant.is_dialling));
+                              record.session_timer.interval, record.origin.version,
+                              participant.session_number, participant.is_dialling));
 }
 
 }  // namespace

@@ -2,11 +2,16 @@
 
 #include <span>
 
+#include "base/counters.h"
+#include "base/io/scheduler.h"
 #include "base/io/webhook_transport.h"
 #include "base/lifetime.h"
-#include "gateway/webhook/call_event_log.h"
 
 namespace ronde {
+
+struct WebhookEvent {
+  std::string text;  // A JSON object.
+};
 
 // Returns the header "Ronde-Signature": "t=<Unix seconds>,v1=<hexadecimal HMAC-SHA256 of "<t>.<body>">".
 std::string CreateWebhookSignature(std::string_view secret, WallTime now, std::string_view body);

@@ -27,10 +27,10 @@ inline constexpr size_t kMaxCompositeTiles = 9;
 // What a removal, a mute or an end is matched against.
 struct TileOwner {
   std::string identity;
-  WallTime join_time;
+  uint64_t session_number = 0;
 
   bool operator==(const TileOwner&) const = default;
-  RONDE_SERIALIZE(identity, join_time)
+  RONDE_SERIALIZE(identity, session_number)
 };
 
 // What a composite shows besides its tiles.

@@ -272,6 +272,22 @@ Task<Result<StoredRecording>> RecordingCatalog::UpdateRecording(RecordingId reco
                                                        recording_id, kMaxConflictCount)};
 }
 
+void RecordingCatalog::AddRecordWrite(StoredRecording& recording, MetadataTransaction& transaction) {
+  recording.record.UpdateStorageNodes();
+  assign_holders_(recording.id, recording.record);
+  const std::string record_key = GetRecordKey(recording.id);
+  transaction.conditions.push_back({record_key, recording.revision});
+  // The key can be absent again because another update has been archived since.
+  if (recording.page_condition) transaction.conditions.push_back(*recording.page_condition);
+  transaction.writes.push_back({record_key, EncodeRecord(recording.record)});
+}
+
+void RecordingCatalog::AnnounceWrite(StoredRecording& recording, Revision revision) {
+  recording.revision = revision;
+  recording.page_condition.reset();
+  on_written_(recording, false);
+}
+
 Task<Result<CatalogRange>> RecordingCatalog::ReadRange(std::string prefix, std::string start_after,
                                                        int limit) {
   MetadataTransaction transaction;

@@ -91,6 +91,10 @@ class RecordingCatalog {
   // See `ExecuteTransaction` for `has_unanswered_write`.
   Task<Result<StoredRecording>> UpdateRecording(RecordingId recording_id, Mutation mutation,
                                                 bool* has_unanswered_write = nullptr);
+  // For a transaction that also changes other keys. `recording` is new, or was read and then edited. Call
+  // `AnnounceWrite` if the conditions hold.
+  void AddRecordWrite(StoredRecording& recording, MetadataTransaction& transaction);
+  void AnnounceWrite(StoredRecording& recording, Revision revision);
   // Reads at most `limit` keys of the metadata store. Includes tombstones and the records of pages.
   Task<Result<CatalogRange>> ReadRange(std::string prefix, std::string start_after, int limit);
   // `*has_unanswered_write` is set if an attempt may still be applied later. With that parameter, a refusal

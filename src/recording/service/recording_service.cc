@@ -161,6 +161,27 @@ void RecordingService::DeleteRecording(const RecordingId& recording_id, Callback
                           [&] { return ronde::DeleteRecording(components_->context, recording_id); });
 }
 
+RecordingCatalog& RecordingService::GetCatalog() { return components_->context.catalog; }
+
+Task<Status> RecordingService::CheckDiskCapacity(RecordingId recording_id) {
+  const Status status = co_await ronde::CheckDiskCapacity(components_->context, std::move(recording_id));
+  if (!status) components_->context.counters.Increment("recording_starts_refused");
+  co_return status;
+}
+
+Task<Result<RecordingSummary>> RecordingService::ReadSummary(RecordingId recording_id) {
+  RecordingContext& context = components_->context;
+  const Result<StoredRecording> stored = co_await context.catalog.ReadRecording(recording_id);
+  if (!stored) co_return stored.GetError();
+  if (stored->record.deletion_time || IsArchivePage(recording_id))
+    co_return CreateNotFoundError(recording_id);
+  co_return CreateSummary(recording_id, stored->record, context.membership.GetLiveNodes());
+}
+
+void RecordingService::WaitForStop(const RecordingId& recording_id, Callback<RecordingSummary> callback) {
+  StopRecording(recording_id, std::move(callback));
+}
+
 void RecordingService::FindActiveRecording(const CallId& call_id,
                                            Callback<std::optional<RecordingId>> callback) {
   components_->tasks.AddTask(components_->context.catalog.FindActiveRecording(call_id),

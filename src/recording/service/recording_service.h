@@ -91,6 +91,16 @@ class RecordingService {
   // Deletes a recording that is no longer active. Replicas that are down delete their copy on return.
   void DeleteRecording(const RecordingId& recording_id, Callback<std::monostate> callback);
 
+  // A recording starts and stops in a transaction of its call, which uses these.
+  RecordingCatalog& GetCatalog();
+  // Fails with kResourceExhausted if too few disks accept writes.
+  Task<Status> CheckDiskCapacity(RecordingId recording_id);
+  // Reads only the record.
+  Task<Result<RecordingSummary>> ReadSummary(RecordingId recording_id);
+  // For a stopped recording. Returns once the last frames are saved and every ledger is closed, also if the
+  // writer has failed. After 10 s, the state is kStopping and the replicas complete it later.
+  void WaitForStop(const RecordingId& recording_id, Callback<RecordingSummary> callback);
+
   // One metadata read.
   void FindActiveRecording(const CallId& call_id, Callback<std::optional<RecordingId>> callback);
 

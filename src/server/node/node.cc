@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "call/controller/settings_files.h"
 #include "call/signalling/node_messages.h"
 #include "call/signalling/web_socket_client.h"
 #include "cluster/metadata/node_metadata_store.h"
@@ -25,9 +24,6 @@ Node::Node(NodeConfig config, ClusterKeyRings keys, NodeEnvironment environment)
     : config_(std::move(config)),
       keys_(std::move(keys)),
       environment_(std::move(environment)),
-      meeting_notes_(std::make_unique<MeetingNoteStore>(environment_.disk)),
-      settings_files_(std::make_unique<SettingsFiles>(environment_.scheduler, environment_.disk)),
-      webhook_handoff_(std::make_unique<WebhookHandoff>()),
       room_handoff_(std::make_unique<RoomHandoff>()) {
   StartRegistration();
 }
@@ -59,8 +55,7 @@ void Node::StartRegistration() {
                   environment_.on_registered(membership_agent_->GetSelf().identity);
                 incarnation_ = std::make_unique<NodeIncarnation>(
                     config_, keys_, environment_, *messenger_, *membership_agent_,
-                    membership_agent_->GetClusterClock(), *meeting_notes_, *settings_files_,
-                    *webhook_handoff_, *room_handoff_, [this](bool is_decommissioned) {
+                    membership_agent_->GetClusterClock(), *room_handoff_, [this](bool is_decommissioned) {
                       exit_ = is_decommissioned ? NodeExit::kDecommissioned : NodeExit::kDrained;
                       LeaveCluster();
                     });

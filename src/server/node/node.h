@@ -51,13 +51,10 @@ struct NodeEnvironment {
   ObjectStore* object_store = nullptr;  // Null disables uploads.
 };
 
-class MeetingNoteStore;
 class MembershipAgent;
 class Messenger;
 class NodeIncarnation;
 struct RoomHandoff;
-class SettingsFiles;
-struct WebhookHandoff;
 
 // A media node. It registers with the cluster, and starts again as a new incarnation when the cluster
 // has revoked the current one.
@@ -91,9 +88,6 @@ class Node : public HttpService {
   const NodeConfig config_;
   const ClusterKeyRings keys_;
   const NodeEnvironment environment_;
-  const std::unique_ptr<MeetingNoteStore> meeting_notes_;
-  const std::unique_ptr<SettingsFiles> settings_files_;
-  const std::unique_ptr<WebhookHandoff> webhook_handoff_;
   const std::unique_ptr<RoomHandoff> room_handoff_;
   std::unique_ptr<Messenger> messenger_;
   std::unique_ptr<MetadataStore> metadata_store_;

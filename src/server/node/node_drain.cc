@@ -15,14 +15,12 @@ constexpr TimeDelta kFinishDelay = 3ms;
 
 NodeDrain::NodeDrain(EdgeService& edge, const RenditionHost& rendition_host,
                      RecordingService& recording_service, PinChangeLog& pin_changes,
-                     const WriteBackProgress& settings_write_back, MetadataStore& metadata_store,
-                     std::function<size_t()> move_rooms, std::function<void()> on_finishing,
-                     std::function<void(bool)> on_finished)
+                     MetadataStore& metadata_store, std::function<size_t()> move_rooms,
+                     std::function<void()> on_finishing, std::function<void(bool)> on_finished)
     : context_(edge.GetContext()),
       rendition_host_(rendition_host),
       recording_service_(recording_service),
       pin_changes_(pin_changes),
-      settings_write_back_(settings_write_back),
       metadata_store_(metadata_store),
       move_rooms_(std::move(move_rooms)),
       on_finishing_(std::move(on_finishing)),
@@ -86,11 +84,6 @@ void NodeDrain::ContinueDrain() {
 
 void NodeDrain::FinishEvacuation(const Status& status) {
   // After a restore, this disk can have the last copy of a call's settings.
-  if (status && settings_write_back_.IsPending(context_.membership.GetSelf().identity.id)) {
-    context_.scheduler.ScheduleTask(context_.scheduler.GetNow() + kStepInterval,
-                                    guard_.Bind([this] { FinishEvacuation(kOk); }));
-    return;
-  }
   is_evacuated_ = status.IsOk();
   has_evacuation_ended_ = true;
   if (!status) spdlog::error("event=decommission_failed error={:?}", status.GetError().message);

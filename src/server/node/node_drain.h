@@ -35,8 +35,7 @@ class NodeDrain {
   // `move_rooms` runs repeatedly, and returns the number of SIP rooms that remain. `on_finishing` runs a
   // moment before `on_finished`. Each of these two runs once, and must not destroy this object.
   NodeDrain(EdgeService& edge, const RenditionHost& rendition_host, RecordingService& recording_service,
-            PinChangeLog& pin_changes, const WriteBackProgress& settings_write_back,
-            MetadataStore& metadata_store, std::function<size_t()> move_rooms,
+            PinChangeLog& pin_changes, MetadataStore& metadata_store, std::function<size_t()> move_rooms,
             std::function<void()> on_finishing, std::function<void(bool is_decommissioned)> on_finished);
 
   // Marks the node as draining. A decommission in progress then ends within `kTimeout`, complete or not.
@@ -55,7 +54,6 @@ class NodeDrain {
   const RenditionHost& rendition_host_;
   RecordingService& recording_service_;
   PinChangeLog& pin_changes_;
-  const WriteBackProgress& settings_write_back_;
   MetadataStore& metadata_store_;
   const std::function<size_t()> move_rooms_;
   const std::function<void()> on_finishing_;

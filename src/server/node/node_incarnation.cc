@@ -64,9 +64,7 @@ boost::json::value DescribeLoad(const OverloadControl& overload) {
 NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeyRings& keys,
                                  const NodeEnvironment& environment, Messenger& messenger,
                                  MembershipAgent& membership, ClusterClock& cluster_clock,
-                                 MeetingNoteStore& meeting_notes, SettingsFiles& settings_files,
-                                 WebhookHandoff& webhook_handoff, RoomHandoff& room_handoff,
-                                 std::function<void(bool)> on_drained)
+                                 RoomHandoff& room_handoff, std::function<void(bool)> on_drained)
     : environment_(environment),
       membership_(membership),
       call_history_(cluster_clock, messenger, membership, environment.disk,
@@ -87,22 +85,12 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeyRings
                        std::bind_front(&OverloadControl::HasRoomForRendition, &overload_),
                        std::bind_front(&OverloadControl::AddRendition, &overload_)},
                       messenger, membership.GetMetadataStore()),
-      webhooks_(environment.webhook_transport == nullptr
-                    ? nullptr
-                    : std::make_unique<WebhookService>(ControllerContext{.scheduler = cluster_clock,
-                                                                         .messenger = messenger,
-                                                                         .membership = membership,
-                                                                         .counters = environment.counters,
-                                                                         .disk = &environment.disk},
-                                                       recording_service_, *environment.webhook_transport,
-                                                       config.webhook_secret, &webhook_handoff)),
-      controller_service_({cluster_clock, messenger, membership, environment.counters, &call_history_,
-                           &meeting_notes, &settings_files, &environment.disk},
-                          recording_service_, membership.GetMetadataStore(), webhooks_.get()),
+      controller_service_(
+          {cluster_clock, messenger, membership, environment.counters, &call_history_, &environment.disk},
+          recording_service_, membership.GetMetadataStore()),
       whip_service_(config.public_url, std::bind_front(&EdgeService::AcceptClient, &edge_)),
       edge_({cluster_clock, messenger, membership, stream_router_, environment.counters, config.placement,
-             &call_history_, config.mix_observer, &meeting_notes,
-             std::bind_front(&EndedSessions::IsRefused, &controller_service_.GetEndedSessions())},
+             &call_history_, config.mix_observer},
             overload_, environment.webrtc_transport, keys.token_key, config.turn),
       pin_changes_(cluster_clock, messenger, membership, membership.GetMetadataStore(), environment.disk),
       pin_store_(cluster_clock, membership.GetMetadataStore(), keys.token_key,
@@ -112,31 +100,26 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeyRings
       cluster_survey_({environment.scheduler, messenger, membership, environment.counters},
                       {std::bind_front(&NodeIncarnation::GetNodeStatus, this),
                        std::bind_front(&ControllerService::ListActiveCalls, &controller_service_),
-                       [this, &cluster_clock](const CallSettingsNotice& notice) {
-                         return ApplyNotice(notice, cluster_clock.GetWallTime());
-                       },
+                       std::bind_front(&NodeIncarnation::ApplyNotice, this),
                        std::bind_front(&CallHistory::FindRecords, &call_history_),
                        std::bind_front(&ControllerService::AreCallsMoving, &controller_service_)}),
       cluster_routes_({cluster_clock, messenger, membership, environment.counters}, cluster_survey_,
                       membership.GetMetadataStore()),
-      call_routes_({cluster_clock, messenger, membership, environment.counters},
-                   controller_service_.GetSettingsStore(), cluster_survey_, recording_service_),
+      call_routes_(controller_service_.GetContext(), cluster_survey_, recording_service_),
       drain_(
-          edge_, rendition_host_, recording_service_, pin_changes_,
-          controller_service_.GetSettingsStore().GetWriteBackProgress(), membership.GetMetadataStore(),
+          edge_, rendition_host_, recording_service_, pin_changes_, membership.GetMetadataStore(),
           [this] { return rooms_ ? rooms_->MoveRooms() : 0; },
           [this] {
             if (rooms_) rooms_->HangUpRooms();
           },
           std::move(on_drained)),
       http_router_(keys.api_key) {
-  if (webhooks_) webhooks_->SetSettingsStore(controller_service_.GetSettingsStore());
   if (environment.room_network != nullptr)
     rooms_.emplace(edge_, membership.GetMetadataStore(), *environment.room_network, keys.token_key,
                    pin_store_, environment.worker_pool, room_handoff);
   call_routes_.AddRoutes(http_router_);
   cluster_routes_.AddRoutes(http_router_);
-  AddCallListingRoute(http_router_, cluster_survey_, controller_service_.GetSettingsStore());
+  AddCallListingRoute(http_router_, cluster_survey_, membership.GetMetadataStore());
   AddRecordingRoutes(http_router_, recording_service_);
   whip_service_.AddRoutes(http_router_);
   AddSipRoutes(http_router_, cluster_clock, pin_store_, keys.token_key);
@@ -171,16 +154,16 @@ std::vector<CallId> NodeIncarnation::ListServedCalls() const {
   return call_ids;
 }
 
-bool NodeIncarnation::ApplyNotice(const CallSettingsNotice& notice, WallTime now) {
+void NodeIncarnation::ApplyNotice(const CallSettingsNotice& notice) {
   const auto is_forbidden = [&](ParticipantId participant_id, const TileOwner& owner,
                                 std::optional<SourceKind> kind) {
     return notice.settings.FindEviction(
-               {.id = participant_id, .identity = owner.identity, .join_time = owner.join_time}, now) ||
-           (kind && notice.settings.GetMutedKinds(owner.identity, now).contains(*kind));
+               {.id = participant_id, .identity = owner.identity, .session_number = owner.session_number}) ||
+           (kind && notice.settings.GetMutedKinds(owner.identity).contains(*kind));
   };
   rendition_host_.RemoveTiles(notice.call_id, is_forbidden);
-  return edge_.GetCalls().contains(notice.call_id) &&
-         edge_.GetCall(notice.call_id).GetControllerLink().ApplyNotice(notice.settings, notice.identity);
+  if (edge_.GetCalls().contains(notice.call_id))
+    edge_.GetCall(notice.call_id).GetControllerLink().ApplySettings(notice.settings);
 }
 
 NodeStatus NodeIncarnation::GetNodeStatus() const {
@@ -200,7 +183,6 @@ NodeStatus NodeIncarnation::GetNodeStatus() const {
   status.unsaved_recording_count = static_cast<uint32_t>(unsaved_ids.size());
   status.unsaved_recording_ids = limit_ids(unsaved_ids);
   status.pending_upload_count = static_cast<uint32_t>(recording_service_.CountPendingUploads());
-  if (webhooks_) status.pending_webhook_count = static_cast<uint32_t>(webhooks_->GetPendingEventCount());
   for (const CallSummary& call : controller_service_.ListActiveCalls("", SIZE_MAX)) {
     ++status.call_count;
     if (call.recording_id) ++status.recorded_call_count;

@@ -12,7 +12,6 @@
 #include "gateway/api/http_router.h"
 #include "gateway/sip/pin_change_log.h"
 #include "gateway/sip/room_service.h"
-#include "gateway/webhook/webhook_service.h"
 #include "gateway/whip/whip_service.h"
 #include "pipeline/encoding/rendition_host.h"
 #include "server/node/node.h"
@@ -26,9 +25,7 @@ class NodeIncarnation {
   // The arguments must outlive this object.
   NodeIncarnation(const NodeConfig& config, const ClusterKeyRings& keys, const NodeEnvironment& environment,
                   Messenger& messenger, MembershipAgent& membership, ClusterClock& cluster_clock,
-                  MeetingNoteStore& meeting_notes, SettingsFiles& settings_files,
-                  WebhookHandoff& webhook_handoff, RoomHandoff& room_handoff,
-                  std::function<void(bool is_decommissioned)> on_drained);
+                  RoomHandoff& room_handoff, std::function<void(bool is_decommissioned)> on_drained);
 
   NodeDrain& GetDrain() { return drain_; }
   const HttpRouter& GetHttpRouter() const { return http_router_; }
@@ -43,7 +40,7 @@ class NodeIncarnation {
  private:
   boost::json::value DescribeNode(bool lists_live_nodes) const;
   std::vector<CallId> ListServedCalls() const;
-  bool ApplyNotice(const CallSettingsNotice& notice, WallTime now);
+  void ApplyNotice(const CallSettingsNotice& notice);
   NodeStatus GetNodeStatus() const;
 
   const NodeEnvironment& environment_;
@@ -53,7 +50,6 @@ class NodeIncarnation {
   StreamRouter stream_router_;
   RecordingService recording_service_;
   RenditionHost rendition_host_;
-  const std::unique_ptr<WebhookService> webhooks_;  // Null without a webhook URL.
   ControllerService controller_service_;
   WhipService whip_service_;
   EdgeService edge_;

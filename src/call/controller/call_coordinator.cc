@@ -1,0 +1,259 @@
+#include "call/controller/call_coordinator.h"
+
+#include <spdlog/spdlog.h>
+
+#include "call/protocol/control_plane_error.h"
+
+// See base/io/task.h for why no temporary is part of a co_await expression.
+namespace ronde {
+namespace {
+
+// Covers the election of an etcd leader.
+constexpr TimeDelta kCommitTimeout = 2s;
+constexpr TimeDelta kPresencePollInterval = 20ms;
+constexpr size_t kMaxRecordingRequestCount = 64;
+// A call that could not be read is dropped this long after its last request.
+constexpr TimeDelta kUnreadCallTimeout = 5s;
+
+}  // namespace
+
+CallCoordinator::CallCoordinator(const ControllerContext& context, const CallStoreContext& store_context,
+                                 RecordingService& recording_service, CallId call_id)
+    : context_(context),
+      recording_service_(recording_service),
+      call_id_(std::move(call_id)),
+      meeting_(context, presence_, recording_service, [this] { HandleObservation(); }),
+      monitor_(context, [this] { HandleObservation(); }),
+      store_(store_context, call_id_,
+             {std::bind_front(&CallCoordinator::ListDueCommands, this),
+              std::bind_front(&CallCoordinator::HandleRecord, this)}),
+      tasks_(context.scheduler) {}
+
+Registration CallCoordinator::AttachController(std::function<void(bool)> on_changed) {
+  on_changed_ = std::move(on_changed);
+  return Registration([this] {
+    on_changed_ = nullptr;
+    monitor_.SetCompositeRefused(false);
+    monitor_.SetObservation({});
+  });
+}
+
+void CallCoordinator::HandleObservation() {
+  store_.ScheduleCommit();
+  if (on_changed_) on_changed_(/*is_commit=*/false);
+}
+
+void CallCoordinator::HandleRecord(const CallChanges* changes) {
+  const CallRecord& record = *FindRecord();
+  presence_.HandleRecord(record, changes);
+  meeting_.HandleRecord(record);
+  monitor_.HandleRecord(record);
+  if (changes != nullptr) {
+    for (const CallEvent& event : changes->events) {
+      if (event.type == CallEventType::kRecordingStopped)
+        spdlog::info("event=recording_stopped recording_id={} reason={}", event.recording_id,
+                     GetName(*event.stop_reason));
+    }
+  }
+  if (on_changed_) on_changed_(/*is_commit=*/true);
+}
+
+std::vector<CallCommand> CallCoordinator::ListDueCommands(const CallRecord& record) const {
+  std::vector<CallCommand> commands;
+  if (record.settings.expiry_time && *record.settings.expiry_time <= context_.scheduler.GetWallTime())
+    return {{ExpireSettings()}};
+  meeting_.ListContinuation(record, commands);
+  monitor_.ListDueCommands(record, commands);
+  if (!commands.empty()) return commands;
+  presence_.ListDueCommands(record, commands);
+  for (CallCommand& command : commands) {
+    if (auto* resume = std::get_if<ResumeSession>(&command.action))
+      resume->absence = meeting_.FindAbsenceForJoin(record);
+  }
+  if (commands.empty()) meeting_.ListTimeouts(record, commands);
+  return commands;
+}
+
+CallCoordinator::Verdict CallCoordinator::JudgeSession(const Participant& participant) const {
+  if (participant.session_number == 0) return participant.is_dialling ? Verdict::kAccepted : Verdict::kEnded;
+  if (presence_.HasLeft(participant.id)) return Verdict::kEnded;
+  const CallRecord* record = FindRecord();
+  if (record == nullptr) return Verdict::kAccepted;
+  // Another controller has committed the join, and this one has yet to read it.
+  if (participant.session_number > record->head.sequence && store_.IsReadPending()) return Verdict::kDeferred;
+  const SessionRecord* session = record->FindSession(participant.id);
+  if (session == nullptr || session->number != participant.session_number || record->head.end_sequence != 0)
+    return Verdict::kEnded;
+  return session->timeout ? Verdict::kDeferred : Verdict::kAccepted;
+}
+
+void CallCoordinator::HandleConnection(const Participant& participant, std::optional<TimeDelta> loss_age) {
+  const CallRecord* record = FindRecord();
+  const SessionRecord* session = record != nullptr ? record->FindSession(participant.id) : nullptr;
+  if (session == nullptr || !presence_.HandleConnection(*record, participant, loss_age)) return;
+  meeting_.HandleConnectedSession(*record, *session);
+  if (session->timeout) store_.ScheduleCommit();
+}
+
+void CallCoordinator::CheckSequence(uint64_t sequence) {
+  const CallRecord* record = FindRecord();
+  if (record == nullptr || sequence <= std::max(record->head.sequence, checked_sequence_)) return;
+  checked_sequence_ = sequence;
+  store_.ScheduleRead();
+}
+
+void CallCoordinator::AdoptRecording(const CallState& state) {
+  if (FindRecord() == nullptr && state.recording_id)
+    monitor_.SetRecording(state.recording_id, state.recording_fault);
+}
+
+bool CallCoordinator::IsRecorded() const {
+  return FindRecord() != nullptr ? meeting_.IsRecorded(*FindRecord()) : monitor_.GetRecordingId().has_value();
+}
+
+bool CallCoordinator::MayMeetingResume() const {
+  return FindRecord() != nullptr ? meeting_.MayResume(*FindRecord()) : monitor_.GetRecordingId().has_value();
+}
+
+void CallCoordinator::HandleJoin(const JoinCallRequest& request, const Callback<JoinOutcome>& callback) {
+  HandleDepartures(request.departures, [](const Status&) {});
+  const auto create_command =
+      [this, join = JoinCall{request.participant, request.has_media}](const CallRecord& record) mutable {
+        join.absence = meeting_.FindAbsenceForJoin(record);
+        return CallCommand{join};
+      };
+  store_.AddRequest(
+      {create_command, request_time_ + request.timeout, [callback](const Result<CommandResult>& result) {
+         result ? callback(JoinOutcome{result->session_number, result->eviction})
+                : callback(result.GetError());
+       }});
+}
+
+// A leave is a due command, which precedes later timeouts and outlasts its request. The request follows a
+// join that still waits.
+void CallCoordinator::HandleDepartures(std::span<const Departure> departures,
+                                       const Callback<std::monostate>& callback) {
+  request_time_ = context_.scheduler.GetNow();
+  std::vector<LeaveCall> leaves;
+  for (const Departure& departure : departures) {
+    if (const std::optional<LeaveCall> leave = presence_.HandleDeparture(departure)) leaves.push_back(*leave);
+  }
+  if (leaves.empty()) return callback(kOk);
+  // The requests have one deadline, and are committed in order.
+  for (const LeaveCall& leave : leaves) {
+    store_.AddRequest(
+        {[leave](const CallRecord&) { return CallCommand{leave}; },
+         request_time_ + LeaveCallRequest::kCommitTimeout,
+         [callback = &leave == &leaves.back() ? callback : nullptr](const Result<CommandResult>& result) {
+           if (callback) callback(result ? kOk : Status(result.GetError()));
+         }});
+  }
+}
+
+void CallCoordinator::HandleCommand(const CommandRequest& request, std::optional<ParticipantId> requester,
+                                    Callback<CommandResponse> callback) {
+  request_time_ = context_.scheduler.GetNow();
+  const TimeDelta age = std::max(context_.scheduler.GetWallTime() - request.time, TimeDelta());
+  if (age >= request.GetTimeout()) {
+    return callback(
+        Error{ErrorCode::kUnavailable,
+              fmt::format("the request for call_id={} has expired after {} s", call_id_, ToSeconds(age))});
+  }
+  const Timestamp deadline = request_time_ + request.GetTimeout() - age;
+  if (const auto* change = std::get_if<ChangeSettings>(&request.action))
+    return AddCommand(
+        request, deadline, [change = *change](const CallRecord&) { return CallCommand{change}; },
+        std::move(callback));
+  if (const auto* upload = std::get_if<ReportUpload>(&request.action))
+    return AddCommand(
+        request, deadline, [upload = *upload](const CallRecord&) { return CallCommand{upload}; },
+        std::move(callback));
+  if (recording_requests_.size() == kMaxRecordingRequestCount) {
+    return callback(
+        Error{ErrorCode::kResourceExhausted, fmt::format("call_id={} already has {} waiting starts and stops",
+                                                         call_id_, kMaxRecordingRequestCount)});
+  }
+  recording_requests_.push_back({request, requester, deadline, std::move(callback)});
+  if (recording_requests_.size() == 1) StartRecordingRequest();
+}
+
+void CallCoordinator::AddCommand(const CommandRequest& request, Timestamp deadline,
+                                 std::function<CallCommand(const CallRecord&)> create_command,
+                                 Callback<CommandResponse> callback) {
+  store_.AddRequest(
+      {[id = request.id, create_command = std::move(create_command)](const CallRecord& record) {
+         return CallCommand{create_command(record).action, id};
+       },
+       std::min(deadline, context_.scheduler.GetNow() + kCommitTimeout),
+       [this, needs_settings = std::holds_alternative<ChangeSettings>(request.action),
+        callback = std::move(callback)](const Result<CommandResult>& result) {
+         if (!result) return callback(result.GetError());
+         callback(CommandResponse{*result, needs_settings ? FindRecord()->settings : CallSettings()});
+       }});
+}
+
+void CallCoordinator::StartRecordingRequest() {
+  while (!recording_requests_.empty()) {
+    RecordingRequest& next = recording_requests_.front();
+    const auto* stop = std::get_if<RecordingStopRequest>(&next.request.action);
+    if (stop == nullptr) break;
+    const EndRecording command{stop->recording_id, StopReason::kRequested, next.request.time};
+    AddCommand(
+        next.request, next.deadline, [command](const CallRecord&) { return CallCommand{command}; },
+        std::move(next.callback));
+    recording_requests_.pop_front();
+  }
+  if (recording_requests_.empty()) return;
+  const RecordingId recording_id =
+      CreateRecordingId(call_id_, context_.scheduler.GetWallTime(), context_.scheduler.GenerateRandom());
+  tasks_.AddTask(PrepareStart(recording_id, recording_requests_.front().deadline), [this, recording_id](
+                                                                                       const Status& status) {
+    if (recording_requests_.empty()) return;
+    RecordingRequest start = std::move(recording_requests_.front());
+    recording_requests_.pop_front();
+    const auto create_command = [this, recording_id, time = start.request.time,
+                                 requester = start.requester](const CallRecord& record) {
+      return CallCommand{BeginRecording{recording_id, time, requester, meeting_.HasParticipants(record),
+                                        monitor_.HasMedia(), meeting_.FindSettledAbsence(record)}};
+    };
+    status ? AddCommand(start.request, start.deadline, create_command, std::move(start.callback))
+           : start.callback(status.GetError());
+    StartRecordingRequest();
+  });
+}
+
+Task<Status> CallCoordinator::PrepareStart(RecordingId recording_id, Timestamp deadline) {
+  const Timestamp read_deadline = context_.scheduler.GetNow() + kCommitTimeout;
+  while (FindRecord() == nullptr || !meeting_.IsPresenceKnown(*FindRecord())) {
+    if (context_.scheduler.GetNow() >= (FindRecord() == nullptr ? read_deadline : deadline))
+      co_return MakeControlPlaneError(
+          fmt::format("it is unknown whether call_id={} has participants", call_id_));
+    co_await SleepFor(context_.scheduler, kPresencePollInterval);
+  }
+  if (FindRecord()->head.recording && !meeting_.FindSettledAbsence(*FindRecord())) co_return kOk;
+  co_return co_await recording_service_.CheckDiskCapacity(recording_id);
+}
+
+bool CallCoordinator::RunMaintenance() {
+  monitor_.RunMaintenance();
+  const bool is_needed = on_changed_ || !store_.IsIdle() || !recording_requests_.empty();
+  const CallRecord* record = FindRecord();
+  if (record == nullptr)
+    return is_needed || is_woken_ || context_.scheduler.GetNow() - request_time_ < kUnreadCallTimeout;
+  presence_.RunMaintenance(*record);
+  meeting_.RunMaintenance(*record);
+  const bool has_due_work = !ListDueCommands(*record).empty() || store_.HasExpired();
+  if (has_due_work) store_.ScheduleCommit();
+  // The sweep finds a head that expires later.
+  const bool expires_soon = record->head.sequence != 0 && record->GetSessions().empty() &&
+                            !record->settings.expiry_time &&
+                            record->head.expiry_time <= context_.scheduler.GetWallTime() + kHeadRetention;
+  return is_needed || has_due_work || expires_soon || !store_.IsSettled() || record->head.IsActive();
+}
+
+void CallCoordinator::FailRequests(const Error& error) {
+  for (const RecordingRequest& request : std::exchange(recording_requests_, {})) request.callback(error);
+  store_.FailRequests(error);
+}
+
+}  // namespace ronde

@@ -1,0 +1,93 @@
+#pragma once
+
+#include <deque>
+
+#include "call/controller/command_client.h"
+#include "call/controller/recorded_meeting.h"
+#include "call/controller/recording_monitor.h"
+#include "call/state/call_store.h"
+
+namespace ronde {
+
+// Turns the requests and the timeouts of one call into commands of its CallStore. It runs on the node of the
+// call's controller, and exists while the call has edges, requests or a pending timeout.
+class CallCoordinator {
+ public:
+  enum class Verdict : uint8_t {
+    kAccepted,
+    kDeferred,  // Its session had timed out, and its return is not committed yet.
+    kEnded,
+  };
+  template <typename T>
+  using Callback = std::function<void(Result<T>)>;
+
+  // The arguments must outlive this object.
+  CallCoordinator(const ControllerContext& context, const CallStoreContext& store_context,
+                  RecordingService& recording_service, CallId call_id);
+
+  // For the CallController. `on_changed` tells it that a result of this object may have changed. After a
+  // commit, it runs before the requests are answered.
+  Registration AttachController(std::function<void(bool is_commit)> on_changed);
+  // See `CallStore::FindRecord`.
+  const CallRecord* FindRecord() const { return store_.FindRecord(); }
+  // Without the record, every session is accepted.
+  Verdict JudgeSession(const Participant& participant) const;
+  // For each connection of an edge's report that is not ended. See `PresenceTracker::HandleConnection`.
+  void HandleConnection(const Participant& participant, std::optional<TimeDelta> loss_age);
+  // Another node has a session or settings with this number. The call is read again if the record lacks it.
+  void CheckSequence(uint64_t sequence);
+  // Until the record is read, the recording of an earlier controller's state goes on.
+  void AdoptRecording(const CallState& state);
+  bool IsRecorded() const;
+  // The recorded meeting has participants, or has lost some.
+  bool MayMeetingResume() const;
+  RecordingMonitor& GetRecordingMonitor() { return monitor_; }
+  const RecordingMonitor& GetRecordingMonitor() const { return monitor_; }
+
+  void HandleJoin(const JoinCallRequest& request, const Callback<JoinOutcome>& callback);
+  void HandleDepartures(std::span<const Departure> departures, const Callback<std::monostate>& callback);
+  // `requester` is the participant who has sent it.
+  void HandleCommand(const CommandRequest& request, std::optional<ParticipantId> requester,
+                     Callback<CommandResponse> callback);
+
+  // The call may have a timeout pending, so this object stays until it has read the call.
+  void Wake() { is_woken_ = true; }
+  // Call a few times per second. Returns false once this object has nothing left to do.
+  bool RunMaintenance();
+  // Call before this object is destroyed with requests.
+  void FailRequests(const Error& error);
+
+ private:
+  struct RecordingRequest {
+    CommandRequest request;
+    std::optional<ParticipantId> requester;
+    Timestamp deadline;
+    Callback<CommandResponse> callback;
+  };
+
+  std::vector<CallCommand> ListDueCommands(const CallRecord& record) const;
+  void HandleRecord(const CallChanges* changes);
+  void HandleObservation();
+  void AddCommand(const CommandRequest& request, Timestamp deadline,
+                  std::function<CallCommand(const CallRecord&)> create_command,
+                  Callback<CommandResponse> callback);
+  // Starts and stops keep their order, although a start has to wait for `PrepareStart`.
+  void StartRecordingRequest();
+  Task<Status> PrepareStart(RecordingId recording_id, Timestamp deadline);
+
+  const ControllerContext& context_;
+  RecordingService& recording_service_;
+  const CallId call_id_;
+  std::function<void(bool is_commit)> on_changed_;
+  PresenceTracker presence_{context_};
+  RecordedMeeting meeting_;
+  RecordingMonitor monitor_;
+  CallStore store_;
+  uint64_t checked_sequence_ = 0;
+  std::deque<RecordingRequest> recording_requests_;
+  Timestamp request_time_ = context_.scheduler.GetNow();
+  bool is_woken_ = false;
+  TaskSet tasks_;
+};
+
+}  // namespace ronde

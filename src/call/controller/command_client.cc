@@ -1,0 +1,59 @@
+#include "call/controller/command_client.h"
+
+#include <fmt/format.h>
+
+#include "base/io/backoff.h"
+#include "call/protocol/control_plane_error.h"
+#include "call/protocol/controller_link.h"
+#include "call/state/call_keys.h"
+
+// See base/io/task.h for why no temporary is part of a co_await expression.
+namespace ronde {
+namespace {
+
+constexpr BackoffPolicy kRetryPolicy{.initial_delay = 30ms, .max_delay = 250ms};
+// Outlasts the controller's wait for a commit. A request that a partition has dropped is then repeated.
+constexpr TimeDelta kAttemptTimeout = 2500ms;
+
+}  // namespace
+
+Task<Result<CommandResponse>> ExecuteCommand(const ControllerContext& context, CallId call_id,
+                                             CommandRequest::Action action) {
+  Scheduler& scheduler = context.scheduler;
+  const CommandRequest request{call_id, std::move(action), scheduler.GenerateRandom() | 1,
+                               scheduler.GetWallTime()};
+  const Timestamp deadline = scheduler.GetNow() + request.GetTimeout();
+  for (Backoff backoff(kRetryPolicy);;) {
+    const NodeId node_id = SelectController(context.membership, call_id).id;
+    Channel<Result<CommandResponse>> responses;
+    context.messenger.Call(node_id, request, std::min(kAttemptTimeout, deadline - scheduler.GetNow()),
+                           responses.CreateCallback());
+    Result<CommandResponse> response = co_await responses.Receive();
+    if (response) co_return response;
+    const Error& error = response.GetError();
+    if (!error.cause.empty() || (error.code != ErrorCode::kUnavailable && error.code != ErrorCode::kTimeout))
+      co_return error;
+    const TimeDelta delay = backoff.TakeDelay(scheduler);
+    if (scheduler.GetNow() + delay >= deadline) {
+      co_return MakeControlPlaneError(
+          fmt::format("node_id={}, the controller of call_id={}, has not committed the change: {}",
+                      ToInteger(node_id), call_id, error.message));
+    }
+    co_await SleepFor(scheduler, delay);
+  }
+}
+
+Task<Result<CallRecord>> ReadStoredCall(const ControllerContext& context, CallId call_id) {
+  Channel<Result<MetadataResponse>> responses;
+  context.metadata_store->ExecuteTransaction({.reads = CreateCallReads(call_id)}, responses.CreateCallback());
+  const Result<MetadataResponse> response = co_await responses.Receive();
+  if (!response)
+    co_return Error{ErrorCode::kUnavailable,
+                    "the metadata store is unavailable: " + response.GetError().message};
+  Result<CallRecord> record = DecodeCallReads(*response);
+  // The controller clears them before its next command.
+  if (record && record->settings.expiry_time <= context.scheduler.GetWallTime()) record->settings = {};
+  co_return record;
+}
+
+}  // namespace ronde

@@ -1,0 +1,49 @@
+#pragma once
+
+#include "base/io/task.h"
+#include "call/controller/controller_context.h"
+#include "call/state/call_commands.h"
+
+namespace ronde {
+
+struct RecordingStartRequest {};
+struct RecordingStopRequest {
+  std::optional<RecordingId> recording_id;  // Absent for whichever is active.
+
+  RONDE_SERIALIZE(recording_id)
+};
+
+struct CommandResponse {
+  CommandResult result;
+  // For a ChangeSettings: as committed with it, or later.
+  CallSettings settings;
+
+  RONDE_SERIALIZE(result, settings)
+};
+
+// Asks a call's controller for a change that comes from no edge.
+struct CommandRequest {
+  static constexpr MessageType kType{"call.command", Lane::kControl};
+  using Response = CommandResponse;
+  using Action = std::variant<ChangeSettings, RecordingStartRequest, RecordingStopRequest, ReportUpload>;
+
+  CallId call_id;
+  Action action;
+  uint64_t id = 0;  // See `CallCommand::id`.
+  WallTime time;    // When the cluster received the request.
+
+  // The controller refuses a request that is older. Both outlast the failover of a controller, and a start
+  // also the time for which its successor waits for a resume.
+  TimeDelta GetTimeout() const { return std::holds_alternative<RecordingStartRequest>(action) ? 9s : 4s; }
+  RONDE_SERIALIZE(call_id, action, id, time)
+};
+
+// Has `action` committed by the call's controller, and repeats it while that moves. After kUnavailable the
+// outcome is unknown. `context` must outlive the task.
+Task<Result<CommandResponse>> ExecuteCommand(const ControllerContext& context, CallId call_id,
+                                             CommandRequest::Action action);
+
+// Returns the head and the settings as they are stored, without the call's controller. One attempt.
+Task<Result<CallRecord>> ReadStoredCall(const ControllerContext& context, CallId call_id);
+
+}  // namespace ronde

@@ -1,0 +1,147 @@
+#include "call/controller/presence_tracker.h"
+
+#include <algorithm>
+
+#include "call/state/call_store.h"
+
+namespace ronde {
+namespace {
+
+// An edge reports this often, so a connection can have lasted this long after its last report.
+constexpr TimeDelta kReportInterval = 1s;
+// A session whose edge is silent for this long is lost.
+constexpr TimeDelta kSilentReportTimeout = 3s;
+// A longer interval between two runs of the maintenance is a pause of this process.
+constexpr TimeDelta kMaxMaintenanceInterval = 2s;
+
+}  // namespace
+
+WallTime PresenceTracker::ToWallTime(Timestamp time) const {
+  return context_.scheduler.GetWallTime() - (context_.scheduler.GetNow() - time);
+}
+
+Timestamp PresenceTracker::ToPastTimestamp(WallTime time) const {
+  return context_.scheduler.GetNow() - std::max(context_.scheduler.GetWallTime() - time, TimeDelta());
+}
+
+void PresenceTracker::HandleRecord(const CallRecord& record, const CallChanges* changes) {
+  const Timestamp now = context_.scheduler.GetNow();
+  if (changes != nullptr) {
+    for (const auto& [participant_id, session] : changes->sessions) {
+      if (!session || !session->timeout) resumed_ids_.erase(participant_id);
+      if (session) {
+        entries_.try_emplace(participant_id, Entry{.report_time = now});
+      } else {
+        entries_.erase(participant_id);
+        leaves_.erase(participant_id);
+      }
+    }
+    return;
+  }
+  std::erase_if(entries_, [&](const auto& entry) { return record.FindSession(entry.first) == nullptr; });
+  std::erase_if(resumed_ids_, [&](ParticipantId participant_id) {
+    const SessionRecord* session = record.FindSession(participant_id);
+    return session == nullptr || !session->timeout;
+  });
+  for (const auto& [participant_id, session] : record.GetSessions()) {
+    const Timestamp time = session.timeout ? ToPastTimestamp(session.timeout->loss_time) : now;
+    entries_.try_emplace(participant_id, Entry{.report_time = time, .presence = {time, !session.timeout}});
+  }
+}
+
+bool PresenceTracker::HandleConnection(const CallRecord& record, const Participant& participant,
+                                       std::optional<TimeDelta> loss_age) {
+  Entry& entry = entries_.at(participant.id);
+  if (participant.generation < entry.generation) return false;
+  const Timestamp time = context_.scheduler.GetNow() - loss_age.value_or(TimeDelta());
+  if (participant.is_unconfirmed) {
+    entry.presence.loss_time = GetPresence(participant.id).loss_time.value_or(time);
+  } else {
+    entry.presence = {loss_age ? std::optional(time) : std::nullopt};
+    if (record.FindSession(participant.id)->timeout && !loss_age) resumed_ids_.insert(participant.id);
+  }
+  entry.edge_node = participant.edge_node;
+  entry.generation = participant.generation;
+  entry.report_time = time;
+  return !entry.presence.loss_time;
+}
+
+std::optional<LeaveCall> PresenceTracker::HandleDeparture(const Departure& departure) {
+  const auto entry = entries_.find(departure.participant_id);
+  if (entry != entries_.end() && entry->second.generation > departure.generation) return std::nullopt;
+  const LeaveCall leave{departure.participant_id, context_.scheduler.GetWallTime() - departure.age,
+                        departure.is_unadmitted};
+  return leaves_[departure.participant_id] = leave;
+}
+
+PresenceTracker::Presence PresenceTracker::GetPresence(ParticipantId participant_id) const {
+  const auto found = entries_.find(participant_id);
+  if (found == entries_.end()) return {};
+  const Entry& entry = found->second;
+  const Timestamp now = context_.scheduler.GetNow();
+  const bool is_silent = now - entry.report_time >= kSilentReportTimeout ||
+                         (entry.edge_node && context_.membership.IsRevoked(*entry.edge_node));
+  if (entry.presence.loss_time || !is_silent) return entry.presence;
+  return {std::min(now, entry.report_time + kReportInterval)};
+}
+
+bool PresenceTracker::HasListenedFor(TimeDelta duration) const {
+  const Timestamp now = context_.scheduler.GetNow();
+  return now - listening_start_time_ >= duration && now - maintenance_time_ < kMaxMaintenanceInterval;
+}
+
+bool PresenceTracker::HasTimedOut(const Entry& entry) const {
+  return context_.scheduler.GetNow() - entry.report_time >= kParticipantTimeout;
+}
+
+void PresenceTracker::RunMaintenance(const CallRecord& record) {
+  const Timestamp now = context_.scheduler.GetNow();
+  if (now - std::exchange(maintenance_time_, now) >= kMaxMaintenanceInterval ||
+      !context_.membership.HasAuthority())
+    listening_start_time_ = now;
+  std::erase_if(leaves_, [&](const auto& entry) { return record.FindSession(entry.first) == nullptr; });
+  timed_out_ids_.clear();
+  for (const auto& [participant_id, entry] : entries_) {
+    if (HasTimedOut(entry) &&
+        (!record.FindSession(participant_id)->timeout || now - entry.report_time >= kResumeTokenLifetime))
+      timed_out_ids_.push_back(participant_id);
+  }
+}
+
+void PresenceTracker::ListDueCommands(const CallRecord& record, std::vector<CallCommand>& commands) const {
+  const auto has_capacity = [&] { return commands.size() < CallStore::kMaxDueCount; };
+  for (const ParticipantId participant_id : resumed_ids_) {
+    const SessionRecord* session = record.FindSession(participant_id);
+    if (session != nullptr && session->timeout && has_capacity() && !HasTimedOut(entries_.at(participant_id)))
+      commands.push_back({ResumeSession{participant_id}});
+  }
+  std::vector<LeaveCall> leaves;
+  for (const auto& [participant_id, leave] : leaves_) {
+    if (record.FindSession(participant_id) != nullptr) leaves.push_back(leave);
+  }
+  std::ranges::stable_sort(leaves, {}, &LeaveCall::time);
+  for (const LeaveCall& leave : leaves) {
+    if (has_capacity()) commands.push_back({leave});
+  }
+  if (!commands.empty()) return;
+
+  const Timestamp now = context_.scheduler.GetNow();
+  for (const ParticipantId participant_id : timed_out_ids_) {
+    const SessionRecord* session = record.FindSession(participant_id);
+    const auto entry = entries_.find(participant_id);
+    if (session == nullptr || entry == entries_.end() || !HasTimedOut(entry->second) || !has_capacity())
+      continue;
+    const WallTime loss_time = ToWallTime(entry->second.report_time);
+    if (!session->timeout && HasListenedFor(kParticipantTimeout)) {
+      commands.push_back({TimeOutSession{participant_id, loss_time}});
+    } else if (session->timeout && now - entry->second.report_time >= kResumeTokenLifetime) {
+      commands.push_back({LeaveCall{participant_id, loss_time}});
+    }
+  }
+  // After a step of the clock in either direction, the meeting ends at once.
+  if (record.head.meeting_number != 0 && record.GetOpenSessionCount() == 0 &&
+      std::chrono::abs(context_.scheduler.GetWallTime() - record.head.presence_time) >= kEmptyMeetingTimeout)
+    commands.push_back({CloseMeeting()});
+}
+
+}  // namespace ronde

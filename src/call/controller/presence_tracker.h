@@ -1,0 +1,71 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "call/controller/controller_context.h"
+#include "call/protocol/session_messages.h"
+#include "call/state/call_changes.h"
+#include "call/state/call_commands.h"
+
+namespace ronde {
+
+// What a controller has heard of each committed session, and the commands that follow from it: resumes,
+// leaves, timeouts and the end of an empty meeting. All times are on this node's monotonic clock. A successor
+// starts without them, and counts each timeout from its takeover.
+class PresenceTracker {
+ public:
+  struct Presence {
+    // Null while the session is connected.
+    std::optional<Timestamp> loss_time;
+    // No edge has reported it since the takeover, which is then its `loss_time`.
+    bool is_inherited = false;
+  };
+
+  explicit PresenceTracker(const ControllerContext& context) : context_(context) {}
+
+  // `changes` is null if `record` was read.
+  void HandleRecord(const CallRecord& record, const CallChanges* changes);
+  // `loss_age` is the time since the connection ended. Returns true if it is the session's latest
+  // connection, and alive.
+  bool HandleConnection(const CallRecord& record, const Participant& participant,
+                        std::optional<TimeDelta> loss_age);
+  // Returns nothing for a connection that was superseded, which no longer speaks for its participant.
+  std::optional<LeaveCall> HandleDeparture(const Departure& departure);
+  // Call a few times per second.
+  void RunMaintenance(const CallRecord& record);
+
+  bool HasLeft(ParticipantId participant_id) const { return leaves_.contains(participant_id); }
+  // A session whose join is being committed is connected.
+  Presence GetPresence(ParticipantId participant_id) const;
+  // Whether this node has been able to hear the edges for `duration`. Until then their silence says nothing.
+  bool HasListenedFor(TimeDelta duration) const;
+  // Appends a ResumeSession without `absence`.
+  void ListDueCommands(const CallRecord& record, std::vector<CallCommand>& commands) const;
+
+  WallTime ToWallTime(Timestamp time) const;
+  // A time in the future, as after a step of the clock, counts as the present.
+  Timestamp ToPastTimestamp(WallTime time) const;
+
+ private:
+  struct Entry {
+    std::optional<NodeIdentity> edge_node;  // Absent until a report.
+    uint32_t generation = 0;
+    Timestamp report_time;  // The timeout counts from it.
+    Presence presence;
+  };
+
+  bool HasTimedOut(const Entry& entry) const;
+
+  const ControllerContext& context_;
+  std::map<ParticipantId, Entry> entries_;
+  std::map<ParticipantId, LeaveCall> leaves_;
+  // These had timed out when they were reported.
+  std::set<ParticipantId> resumed_ids_;
+  // As of the last maintenance: those that have timed out, or have since lost the right to resume.
+  std::vector<ParticipantId> timed_out_ids_;
+  Timestamp listening_start_time_ = context_.scheduler.GetNow();
+  Timestamp maintenance_time_ = listening_start_time_;
+};
+
+}  // namespace ronde

@@ -1,0 +1,114 @@
+#include "call/protocol/session_link.h"
+
+#include <fmt/format.h>
+
+#include "call/protocol/control_plane_error.h"
+#include "call/protocol/controller_link.h"
+
+namespace ronde {
+namespace {
+
+// Two views of the membership differ for milliseconds, during which a controller refuses requests.
+constexpr TimeDelta kJoinRetryDelay = 30ms;
+// The controller's refusal, which names the cause, arrives before the edge's own timeout.
+constexpr TimeDelta kResponseAllowance = 50ms;
+constexpr BackoffPolicy kLeaveRetryPolicy{.initial_delay = 30ms, .max_delay = 400ms};
+constexpr size_t kMaxLeavesPerRequest = 200;
+// While nothing is committed. The session of a leave beyond it ends by timeout.
+constexpr size_t kMaxLeaveCount = 5000;
+
+}  // namespace
+
+SessionLink::SessionLink(CallId call_id, Scheduler& scheduler, Messenger& messenger, Membership& membership)
+    : call_id_(std::move(call_id)),
+      scheduler_(scheduler),
+      messenger_(messenger),
+      membership_(membership),
+      leave_backoff_(kLeaveRetryPolicy),
+      leave_timer_(scheduler, [this] { SendLeaves(); }) {}
+
+Registration SessionLink::CommitJoin(const Participant& participant, bool has_media, TimeDelta timeout,
+                                     JoinCallback callback) {
+  const uint64_t join_number = next_join_number_++;
+  joins_[join_number] = {
+      {call_id_, participant, has_media}, scheduler_.GetNow() + timeout, std::move(callback)};
+  SendJoin(join_number);
+  return Registration(guard_.Bind([this, join_number] { CancelJoin(join_number); }));
+}
+
+void SessionLink::SendJoin(uint64_t join_number) {
+  const auto entry = joins_.find(join_number);
+  if (entry == joins_.end()) return;
+  JoinCallRequest& request = entry->second.request;
+  const TimeDelta timeout = std::max(entry->second.deadline - scheduler_.GetNow(), TimeDelta());
+  request.timeout = timeout - kResponseAllowance;
+  request.departures.clear();
+  for (const Leave& leave : leaves_) {
+    if (leave.identity == request.participant.identity && request.departures.size() < kMaxLeavesPerRequest)
+      request.departures.push_back(DescribeLeave(leave));
+  }
+  messenger_.Call(SelectController(membership_, call_id_).id, request, timeout,
+                  guard_.Bind(std::bind_front(&SessionLink::HandleJoinResponse, this, join_number)));
+}
+
+void SessionLink::HandleJoinResponse(uint64_t join_number, const Result<JoinOutcome>& outcome) {
+  const auto entry = joins_.find(join_number);
+  if (entry == joins_.end()) return;
+  if (outcome ||
+      (outcome.GetError().code != ErrorCode::kUnavailable && outcome.GetError().code != ErrorCode::kTimeout))
+    return joins_.extract(entry).mapped().callback(outcome);
+  const Timestamp retry_time = scheduler_.GetNow() + kJoinRetryDelay;
+  if (retry_time + kResponseAllowance < entry->second.deadline) {
+    scheduler_.ScheduleTask(retry_time, guard_.Bind([this, join_number] { SendJoin(join_number); }));
+    return;
+  }
+  const JoinCallback callback = std::move(entry->second.callback);
+  CancelJoin(join_number);
+  const Error& error = outcome.GetError();
+  callback(error.cause.empty()
+               ? MakeControlPlaneError(fmt::format(
+                     "the controller of call_id={} has not committed the join: {}", call_id_, error.message))
+               : error);
+}
+
+void SessionLink::CancelJoin(uint64_t join_number) {
+  if (const auto join = joins_.extract(join_number))
+    CommitLeave(join.mapped().request.participant, {}, /*is_unadmitted=*/true);
+}
+
+void SessionLink::CommitLeave(const Participant& participant, TimeDelta age, bool is_unadmitted) {
+  // Refused joins, which are rarely committed, must not displace the leaves of an outage.
+  if (leaves_.size() >= (is_unadmitted ? kMaxLeaveCount / 5 : kMaxLeaveCount)) return;
+  leaves_.push_back({{participant.id, participant.generation, {}, is_unadmitted},
+                     participant.identity,
+                     scheduler_.GetNow() - age});
+  if (!is_leave_in_flight_) leave_timer_.StartAfter({});
+}
+
+void SessionLink::HandleMembershipChange() {
+  leave_backoff_.Reset();
+  if (leave_timer_.IsRunning()) leave_timer_.StartAfter({});
+}
+
+Departure SessionLink::DescribeLeave(const Leave& leave) const {
+  Departure departure = leave.departure;
+  departure.age = scheduler_.GetNow() - leave.time;
+  return departure;
+}
+
+void SessionLink::SendLeaves() {
+  LeaveCallRequest request{call_id_};
+  for (size_t index = 0; index < std::min(leaves_.size(), kMaxLeavesPerRequest); ++index)
+    request.departures.push_back(DescribeLeave(leaves_[index]));
+  is_leave_in_flight_ = true;
+  messenger_.Call(SelectController(membership_, call_id_).id, request, kControlLaneLifetime,
+                  guard_.Bind([this, count = std::ssize(request.departures)](const Status& status) {
+                    is_leave_in_flight_ = false;
+                    if (!status) return leave_timer_.StartAfter(leave_backoff_.TakeDelay(scheduler_));
+                    leave_backoff_.Reset();
+                    leaves_.erase(leaves_.begin(), leaves_.begin() + count);
+                    if (!leaves_.empty()) SendLeaves();
+                  }));
+}
+
+}  // namespace ronde

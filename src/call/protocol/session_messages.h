@@ -1,0 +1,68 @@
+#pragma once
+
+// What an edge asks a call's controller to commit. Each response follows the commit.
+
+#include "call/protocol/call_settings.h"
+#include "cluster/membership/message.h"
+
+namespace ronde {
+
+// A connection that has ended and will not resume.
+struct Departure {
+  ParticipantId participant_id{};
+  uint32_t generation = 0;
+  // From the leave until the request was sent.
+  TimeDelta age{};
+  // See `LeaveCall`.
+  bool is_unadmitted = false;
+
+  RONDE_SERIALIZE(participant_id, generation, age, is_unadmitted)
+};
+
+struct JoinOutcome {
+  uint64_t session_number = 0;  // Zero with `eviction`.
+  std::optional<DepartureReason> eviction;
+
+  RONDE_SERIALIZE(session_number, eviction)
+};
+
+struct JoinCallRequest {
+  static constexpr MessageType kType{"call.join", Lane::kControl};
+  using Response = JoinOutcome;
+
+  CallId call_id;
+  Participant participant;
+  bool has_media = false;
+  // The edge refuses its client after this time.
+  TimeDelta timeout{};
+  // The uncommitted ones of the same identity, which would otherwise count as replaced.
+  std::vector<Departure> departures;
+
+  RONDE_SERIALIZE(call_id, participant, has_media, timeout, departures)
+};
+
+struct LeaveCallRequest {
+  static constexpr MessageType kType{"call.leave", Lane::kControl};
+  static constexpr TimeDelta kCommitTimeout = 1s;
+  using Response = std::monostate;
+
+  CallId call_id;
+  std::vector<Departure> departures;
+
+  RONDE_SERIALIZE(call_id, departures)
+};
+
+// A participant with the grant starts or stops the call's recording.
+struct SetRecordingRequest {
+  static constexpr MessageType kType{"call.set_recording", Lane::kControl};
+  using Response = std::monostate;
+
+  CallId call_id;
+  bool is_enabled = false;
+  WallTime time;  // When the edge received it.
+  ParticipantId participant_id{};
+
+  RONDE_SERIALIZE(call_id, is_enabled, time, participant_id)
+};
+
+}  // namespace ronde

@@ -1,0 +1,52 @@
+#include "call/state/apply_command.h"
+
+#include <algorithm>
+
+#include "call/state/transition.h"
+#include "cluster/membership/membership_keys.h"
+
+namespace ronde {
+namespace {
+
+Status Apply(Transition& transition, const ClaimCall& command) {
+  CallHead& head = transition.head;
+  const NodeIdentity predecessor = std::exchange(head.controller, command.controller);
+  const bool is_restored = head.sequence != 0 && GetGeneration(predecessor.incarnation) <
+                                                     GetGeneration(head.controller.incarnation);
+  head.sequence = std::max(head.sequence + 1, command.min_sequence);
+  if (is_restored) {
+    StopActiveRecording(transition, StopReason::kCatalogRestored, transition.now);
+    head.end_sequence = transition.TakeSequence();
+  } else if (command.has_predecessor_failed && head.meeting_number != 0) {
+    transition.AddEvent(CallEventType::kCallRecovered);
+  }
+  return kOk;
+}
+
+}  // namespace
+
+Result<CallChanges> ApplyCommand(const CallRecord& record, const CallCommand& command, WallTime now) {
+  Transition transition{record, now};
+  CallChanges& changes = transition.changes;
+  auto& results = changes.head.recent_results;
+  if (const auto repeated =
+          std::ranges::find(results, command.id, [](const auto& entry) { return entry.first; });
+      repeated != results.end()) {
+    changes.result = repeated->second;
+    return std::move(changes);
+  }
+  const Status status =
+      std::visit([&](const auto& action) { return Apply(transition, action); }, command.action);
+  if (!status) return status.GetError();
+  if (command.id != 0) {
+    results.emplace_back(command.id, changes.result);
+    if (results.size() > kMaxRecentResultCount) results.erase(results.begin());
+  }
+  if (changes.head != record.head || !changes.sessions.empty() || !changes.recording_edits.empty()) {
+    transition.TakeSequence();
+    changes.head.expiry_time = std::max(changes.head.expiry_time, now + kHeadRetention);
+  }
+  return std::move(changes);
+}
+
+}  // namespace ronde

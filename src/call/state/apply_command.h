@@ -1,0 +1,18 @@
+#pragma once
+
+#include "base/result.h"
+#include "call/state/call_changes.h"
+#include "call/state/call_commands.h"
+
+namespace ronde {
+
+// Of the removed identities, and of the muted ones.
+inline constexpr size_t kMaxRestrictedIdentityCount = 1000;
+// A repeat of a command is recognised until this many others with an ID have followed it.
+inline constexpr size_t kMaxRecentResultCount = 8;
+
+// The call's state machine. It is pure, and its cost does not depend on the number of sessions. A command
+// without an effect returns the head unchanged.
+Result<CallChanges> ApplyCommand(const CallRecord& record, const CallCommand& command, WallTime now);
+
+}  // namespace ronde

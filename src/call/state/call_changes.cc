@@ -1,0 +1,49 @@
+#include "call/state/call_changes.h"
+
+#include <algorithm>
+
+namespace ronde {
+
+void RecordingEdit::ApplyTo(RecordingRecord& record) const {
+  if (record.stop_time) return;
+  switch (type) {
+    case Type::kCreate:
+      record.start_time = time;
+      break;
+    case Type::kBind:
+      record.meeting_time = std::max(time, record.start_time);
+      break;
+    case Type::kUnbind:
+      record.meeting_time.reset();
+      record.video_start_time.reset();
+      break;
+    case Type::kStartMedia:
+      record.video_start_time = std::max(time, record.start_time);
+      break;
+    case Type::kSetFault:
+      record.save_fault = fault;
+      break;
+    case Type::kMarkMissingEncoder:
+      record.MarkMissingEncoder(time, end_time);
+      break;
+    case Type::kStop:
+      record.SetStopTime(time, stop_reason);
+      break;
+  }
+}
+
+void CallChanges::ApplyTo(CallRecord& record) const {
+  record.head = head;
+  if (settings) record.settings = *settings;
+  for (const auto& [participant_id, session] : sessions) record.SetSession(participant_id, session);
+}
+
+void CallChanges::AppendChanges(CallChanges later) {
+  head = std::move(later.head);
+  if (later.settings) settings = std::move(later.settings);
+  for (auto& [participant_id, session] : later.sessions) sessions[participant_id] = std::move(session);
+  std::ranges::move(later.events, std::back_inserter(events));
+  std::ranges::move(later.recording_edits, std::back_inserter(recording_edits));
+}
+
+}  // namespace ronde

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "call/state/call_event.h"
+#include "call/state/call_record.h"
+#include "recording/model/ledger.h"
+
+namespace ronde {
+
+// A change of a recording's record, which its writers change too. It is applied to the current record.
+struct RecordingEdit {
+  enum class Type : uint8_t { kCreate, kBind, kUnbind, kStartMedia, kSetFault, kMarkMissingEncoder, kStop };
+
+  Type type = Type::kCreate;
+  RecordingId recording_id;
+  WallTime time;
+  WallTime end_time;  // Of kMarkMissingEncoder.
+  std::optional<SaveFault> fault;
+  StopReason stop_reason = StopReason::kRequested;
+
+  void ApplyTo(RecordingRecord& record) const;
+};
+
+// The effect of one command, or of several in order.
+struct CallChanges {
+  CallHead head;
+  std::optional<CallSettings> settings;
+  // No value deletes the session.
+  std::map<ParticipantId, std::optional<SessionRecord>> sessions;
+  std::vector<CallEvent> events;
+  std::vector<RecordingEdit> recording_edits;
+  CommandResult result;
+
+  void ApplyTo(CallRecord& record) const;
+  void AppendChanges(CallChanges later);
+};
+
+}  // namespace ronde

@@ -1,0 +1,124 @@
+#pragma once
+
+// The only ways in which a call's committed state changes. Each is idempotent, so it can be repeated after an
+// unknown outcome. A timeout is a command too: the controller measures it, and the state only records it.
+
+#include <variant>
+
+#include "call/state/call_record.h"
+
+namespace ronde {
+
+// Precedes the commands of another controller. After a restore of the metadata store, it ends the meeting.
+struct ClaimCall {
+  NodeIdentity controller;
+  bool has_predecessor_failed = false;
+  // Exceeds every number that the call has used, also before its head was deleted or restored.
+  uint64_t min_sequence = 0;
+};
+
+struct JoinCall {
+  Participant participant;
+  // It has an enabled source.
+  bool has_media = false;
+  // Of the recorded meeting, if this join does not continue it.
+  std::optional<Absence> absence;
+};
+
+// A session that had timed out is connected again.
+struct ResumeSession {
+  ParticipantId participant_id{};
+  std::optional<Absence> absence;  // As for a join, if the session is from an earlier meeting.
+};
+
+// Also deletes a session that has timed out.
+struct LeaveCall {
+  ParticipantId participant_id{};
+  WallTime time;
+  // Its client was refused, because its edge did not learn of the commit in time.
+  bool is_unadmitted = false;
+};
+
+struct TimeOutSession {
+  ParticipantId participant_id{};
+  WallTime loss_time;
+};
+
+// The call has had no open session for `kEmptyMeetingTimeout`.
+struct CloseMeeting {};
+
+// Closes one session of an ended call, so that an end of any size takes transactions of a bounded size.
+struct CloseEndedSession {};
+
+enum class SettingsAction : uint8_t { kCreate, kEnd, kRemove, kReadmit, kMute, kSetLayout };
+
+struct ChangeSettings {
+  SettingsAction action = SettingsAction::kCreate;
+  std::string identity;
+  TimeDelta ttl{};
+  SourceKind kind = SourceKind::kMicrophone;
+  bool is_muted = true;
+  std::optional<CompositeLayout> layout;
+
+  RONDE_SERIALIZE(action, identity, ttl, kind, is_muted, layout)
+};
+
+// Clears the settings if they have expired.
+struct ExpireSettings {};
+
+struct BeginRecording {
+  RecordingId recording_id;  // Unused if the active recording continues.
+  WallTime request_time;
+  // Absent for the server API. Its session must exist.
+  std::optional<ParticipantId> requester;
+  bool has_participants = false;
+  bool has_media = false;
+  // Of the active recording, if its meeting is over.
+  std::optional<Absence> absence;
+};
+
+struct EndRecording {
+  // Absent for whichever is active.
+  std::optional<RecordingId> recording_id;
+  StopReason reason = StopReason::kRequested;
+  // Of the request, or at which the call became empty.
+  WallTime time;
+};
+
+struct MarkAbsence {
+  Absence absence;
+};
+
+// A participant of the recorded meeting is connected, or anybody if the recording waits for a meeting.
+struct ContinueRecording {};
+
+// What only the controller knows of the active recording.
+struct ReportMediaStart {
+  WallTime time;
+};
+struct ReportSaveFault {
+  std::optional<SaveFault> fault;
+};
+// The composite was refused, or may have been, during this interval.
+struct ReportMissingEncoder {
+  WallTime start_time;
+  WallTime end_time;
+};
+
+struct ReportUpload {
+  RecordingId recording_id;
+  UploadedCopy copy;
+
+  RONDE_SERIALIZE(recording_id, copy)
+};
+
+struct CallCommand {
+  std::variant<ClaimCall, JoinCall, ResumeSession, LeaveCall, TimeOutSession, CloseMeeting, CloseEndedSession,
+               ChangeSettings, ExpireSettings, BeginRecording, EndRecording, MarkAbsence, ContinueRecording,
+               ReportMediaStart, ReportSaveFault, ReportMissingEncoder, ReportUpload>
+      action;
+  // If it is not zero, a repeat has no effect, and gets the first result.
+  uint64_t id = 0;
+};
+
+}  // namespace ronde

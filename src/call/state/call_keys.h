@@ -1,0 +1,49 @@
+#pragma once
+
+// The keys and values of calls in the metadata store:
+//
+//   heads/<call_id>                      CallHead
+//   settings/<call_id>                   CallSettings, until they expire
+//   sessions/<call_id>/<participant_id>  SessionRecord
+//   outbox/<call_id>/<sequence>          OutboxEntry, until webhook delivery deletes it
+//   active/<call_id>                     the controller, while `CallHead::IsActive`
+//   created/<call_id>                    empty, while the settings have a `creation_time`
+//
+// The last two are indexes, and change in the transaction that changes what they index.
+
+#include "base/io/metadata_store.h"
+#include "base/record_format.h"
+#include "call/state/call_changes.h"
+
+namespace ronde {
+
+inline constexpr std::string_view kCallHeadPrefix = "/ronde/calls/heads/";
+inline constexpr std::string_view kCallSettingsPrefix = "/ronde/calls/settings/";
+inline constexpr std::string_view kOutboxPrefix = "/ronde/calls/outbox/";
+inline constexpr std::string_view kActiveCallPrefix = "/ronde/calls/active/";
+inline constexpr std::string_view kCreatedCallPrefix = "/ronde/calls/created/";
+
+using CallHeadFormat = RecordFormat<CallHead, 1>;
+using CallSettingsFormat = RecordFormat<CallSettings, 1>;
+using SessionFormat = RecordFormat<SessionRecord, 1>;
+using OutboxFormat = RecordFormat<OutboxEntry, 1>;
+using ActiveCallFormat = RecordFormat<NodeIdentity, 1>;
+
+// `prefix` is one of the above.
+std::string GetCallKey(std::string_view prefix, const CallId& call_id);
+std::string GetSessionPrefix(const CallId& call_id);
+std::string GetOutboxPrefix(const CallId& call_id);
+// The keys of a call sort by `sequence`.
+std::string GetOutboxKey(const CallId& call_id, uint64_t sequence);
+
+// Returns the writes that turn the stored `record` into the result of `changes`, without events and records
+// of recordings.
+std::vector<MetadataWrite> CreateCallWrites(const CallId& call_id, const CallRecord& record,
+                                            const CallChanges& changes);
+
+// Reads a call's head and its settings.
+std::vector<MetadataRange> CreateCallReads(const CallId& call_id);
+// Returns a record without sessions. `response` starts with the results of `CreateCallReads`.
+Result<CallRecord> DecodeCallReads(const MetadataResponse& response);
+
+}  // namespace ronde

@@ -1,0 +1,29 @@
+#include "call/state/call_record.h"
+
+namespace ronde {
+
+const SessionRecord* CallRecord::FindSession(ParticipantId participant_id) const {
+  const auto entry = sessions_.find(participant_id);
+  return entry != sessions_.end() ? &entry->second : nullptr;
+}
+
+const SessionRecord* CallRecord::FindSession(const std::string& identity) const {
+  const auto entry = participant_ids_by_identity_.find(identity);
+  return entry != participant_ids_by_identity_.end() ? FindSession(entry->second) : nullptr;
+}
+
+void CallRecord::SetSession(ParticipantId participant_id, const std::optional<SessionRecord>& session) {
+  if (const auto previous = sessions_.extract(participant_id)) {
+    if (!previous.mapped().timeout) --open_session_count_;
+    // The successor of a replaced session may have been set first.
+    const auto entry = participant_ids_by_identity_.find(previous.mapped().identity);
+    if (entry != participant_ids_by_identity_.end() && entry->second == participant_id)
+      participant_ids_by_identity_.erase(entry);
+  }
+  if (!session) return;
+  sessions_.emplace(participant_id, *session);
+  participant_ids_by_identity_[session->identity] = participant_id;
+  if (!session->timeout) ++open_session_count_;
+}
+
+}  // namespace ronde

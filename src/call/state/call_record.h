@@ -1,0 +1,173 @@
+#pragma once
+
+// The committed state of one call. See docs/develop/call-state.md.
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "call/protocol/call_settings.h"
+#include "recording/model/recording_types.h"
+
+namespace ronde {
+
+// A participant whom no edge has reported for this long has left. It outlasts every failover.
+inline constexpr TimeDelta kParticipantTimeout = 20s;
+// A meeting ends this long after its last participant has left, so that reloading a page does not end it.
+inline constexpr TimeDelta kEmptyMeetingTimeout = 5s;
+// Someone who joins this soon after the last leave continues the recording. After a lost connection,
+// `kResumeGracePeriod` applies instead.
+inline constexpr TimeDelta kRejoinTimeout = 10s;
+// A recording waits this long for a lost participant. The SDK tries to resume for 120 s.
+inline constexpr TimeDelta kResumeTimeout = 125s;
+// A recording whose call nobody joins is stopped this long after the last start request.
+inline constexpr TimeDelta kPendingStartTimeout = 24h;
+// A head stays this long after its last change. It outlasts every delayed request and transaction, which
+// could otherwise take the absent key for one that never existed.
+inline constexpr TimeDelta kHeadRetention = 60s;
+
+struct SessionTimeout {
+  uint64_t sequence = 0;
+  WallTime loss_time;
+
+  bool operator==(const SessionTimeout&) const = default;
+  RONDE_SERIALIZE(sequence, loss_time)
+};
+
+// One participant from its join until its leave, replacement or eviction. A session without a record has
+// ended, so it needs no tombstone.
+struct SessionRecord {
+  ParticipantId id{};
+  uint64_t number = 0;  // See `Participant::session_number`.
+  std::string identity;
+  std::string name;
+  std::optional<JoinSequence> join_sequence;
+  // Of its latest `participant.joined`.
+  uint64_t event_number = 0;
+  // When it entered the current meeting: `number`, unless it has resumed from an earlier one.
+  uint64_t entry_sequence = 0;
+  // Set while it is reported as having left by timeout. It can resume until its token expires.
+  std::optional<SessionTimeout> timeout;
+  Bytes unknown_fields;
+
+  bool operator==(const SessionRecord&) const = default;
+  RONDE_SERIALIZE(id, number, identity, name, join_sequence, event_number, entry_sequence, timeout)
+};
+
+// No participant of a recorded meeting is connected.
+struct Absence {
+  WallTime empty_time;
+  // A later join does not continue the meeting.
+  WallTime max_join_time;
+  WallTime stop_deadline;
+  StopReason reason = StopReason::kParticipantsLeft;
+
+  bool operator==(const Absence&) const = default;
+  RONDE_SERIALIZE(empty_time, max_join_time, stop_deadline, reason)
+};
+
+// The first session that did not continue a recorded meeting. It and later ones are not recorded, unless an
+// earlier participant resumes.
+struct Exclusion {
+  uint64_t sequence = 0;
+  WallTime join_time;
+
+  bool operator==(const Exclusion&) const = default;
+  RONDE_SERIALIZE(sequence, join_time)
+};
+
+// The call's active recording.
+struct RecordingIntent {
+  RecordingId id;
+  WallTime request_time;  // Of the last start request.
+  // Of the start, or of the last change of `absence`.
+  uint64_t sequence = 0;
+  // When it was bound to a meeting. Zero while it waits for one.
+  uint64_t binding_sequence = 0;
+  // The sessions that have entered that meeting, except those whose client was refused. At zero, there was no
+  // meeting.
+  uint64_t entry_count = 0;
+  // The record has its `video_start_time`.
+  bool has_media = false;
+  // Of the meeting's last leave or eviction.
+  std::optional<WallTime> leave_time;
+  std::optional<Absence> absence;
+  std::optional<Exclusion> exclusion;
+  std::optional<SaveFault> fault;
+  // The end of the last interval without an encoder that the record has.
+  std::optional<WallTime> refusal_time;
+
+  bool IsBound() const { return binding_sequence != 0; }
+  // Whether `session` is a participant of the recorded meeting.
+  bool Includes(const SessionRecord& session) const {
+    return IsBound() && (!exclusion || session.entry_sequence < exclusion->sequence) &&
+           (!session.timeout || session.timeout->sequence > binding_sequence);
+  }
+  bool operator==(const RecordingIntent&) const = default;
+  RONDE_SERIALIZE(id, request_time, sequence, binding_sequence, entry_count, has_media, leave_time, absence,
+                  exclusion, fault, refusal_time)
+};
+
+struct CommandResult {
+  // Of a join: its session, or why the settings refuse it.
+  uint64_t session_number = 0;
+  std::optional<DepartureReason> eviction;
+  // Of a change of the settings: whether its identity had an open session, or without one, anybody.
+  bool was_connected = false;
+  // The recording that the command has started, found active or stopped.
+  std::optional<RecordingId> recording_id;
+
+  bool operator==(const CommandResult&) const = default;
+  RONDE_SERIALIZE(session_number, eviction, was_connected, recording_id)
+};
+
+// Each transaction of the call rewrites it, so its size depends on neither the sessions nor the settings.
+struct CallHead {
+  NodeIdentity controller;
+  // Increases with each command and event. It orders everything in the call; wall times are only labels.
+  uint64_t sequence = 0;
+  Epoch settings_version{};
+  // The number of `call.started`, until `call.ended`. Otherwise zero.
+  uint64_t meeting_number = 0;
+  // The sessions before this number are being closed, because the call was ended. Otherwise zero.
+  uint64_t end_sequence = 0;
+  // Of the latest join, resume, leave or timeout.
+  WallTime presence_time;
+  std::optional<RecordingIntent> recording;
+  // Of the last request that stopped a recording or ended the call.
+  std::optional<WallTime> stop_request_time;
+  // The latest commands of the API by their IDs, the oldest first.
+  std::vector<std::pair<uint64_t, CommandResult>> recent_results;
+  // Unless the call is active, nothing of it is needed from this time on.
+  WallTime expiry_time;
+  Bytes unknown_fields;
+
+  // An active call has a timeout pending, so it needs a controller although no edge may report it.
+  bool IsActive() const { return meeting_number != 0 || end_sequence != 0 || recording; }
+  bool operator==(const CallHead&) const = default;
+  RONDE_SERIALIZE(controller, sequence, settings_version, meeting_number, end_sequence, presence_time,
+                  recording, stop_request_time, recent_results, expiry_time)
+};
+
+class CallRecord {
+ public:
+  CallHead head;
+  CallSettings settings;
+
+  const std::map<ParticipantId, SessionRecord>& GetSessions() const { return sessions_; }
+  const SessionRecord* FindSession(ParticipantId participant_id) const;
+  // An identity has at most one session.
+  const SessionRecord* FindSession(const std::string& identity) const;
+  // Counts those without `timeout`.
+  size_t GetOpenSessionCount() const { return open_session_count_; }
+  // No value erases the session.
+  void SetSession(ParticipantId participant_id, const std::optional<SessionRecord>& session);
+
+ private:
+  std::map<ParticipantId, SessionRecord> sessions_;
+  std::map<std::string, ParticipantId> participant_ids_by_identity_;
+  size_t open_session_count_ = 0;
+};
+
+}  // namespace ronde

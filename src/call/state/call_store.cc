@@ -1,0 +1,303 @@
+#include "call/state/call_store.h"
+
+#include <fmt/format.h>
+
+#include "call/protocol/control_plane_error.h"
+#include "call/state/apply_command.h"
+#include "call/state/call_keys.h"
+#include "cluster/membership/membership_keys.h"
+
+// See base/io/task.h for why no temporary is part of a co_await expression.
+namespace ronde {
+namespace {
+
+constexpr BackoffPolicy kRetryPolicy = {.initial_delay = 25ms, .max_delay = 1s};
+// A request need not wait for the back-off of due commands.
+constexpr TimeDelta kMaxRequestRetryDelay = 100ms;
+constexpr int kSessionPageSize = 1000;
+// Keeps a transaction small enough for the metadata proxy to batch it.
+constexpr size_t kMaxSessionWriteCount = 48;
+// A transaction uses fewer than 2^kSequenceBitCount sequence numbers, so the numbers of a call stay below
+// those that a later revision of the metadata store gives it.
+constexpr size_t kMaxCommandCount = 100;
+constexpr int kSequenceBitCount = 10;
+// Bounds the memory of a call while the metadata store is unavailable.
+constexpr size_t kMaxRequestCount = 20'000;
+
+Revision GetHeadRevision(const MetadataResponse& response) {
+  return response.reads.at(0).empty() ? 0 : response.reads[0].front().revision;
+}
+
+}  // namespace
+
+bool CallStore::Batch::IsFull() const {
+  return changes.sessions.size() >= kMaxSessionWriteCount || command_count >= kMaxCommandCount ||
+         identified_count >= kMaxRecentResultCount / 2;
+}
+
+CallStore::CallStore(const CallStoreContext& context, CallId call_id, Callbacks callbacks)
+    : context_(context),
+      call_id_(std::move(call_id)),
+      callbacks_(std::move(callbacks)),
+      backoff_(kRetryPolicy),
+      attempt_timer_(context.scheduler, [this] { StartAttempt(); }),
+      deadline_timer_(context.scheduler, [this] { ExpireRequests(); }),
+      tasks_(context.scheduler) {
+  ScheduleCommit();
+}
+
+void CallStore::AddRequest(Request request) {
+  const Timestamp now = context_.scheduler.GetNow();
+  if (requests_.size() >= kMaxRequestCount) request.deadline = now;
+  deadline_timer_.StartNoLaterThan(request.deadline);
+  requests_.emplace(next_request_number_++, std::move(request));
+  retry_time_ = std::min(retry_time_, now + kMaxRequestRetryDelay);
+  ScheduleCommit();
+}
+
+void CallStore::ScheduleCommit() {
+  needs_attempt_ = true;
+  if (tasks_.GetTaskCount() == 0)
+    attempt_timer_.StartNoLaterThan(std::max(context_.scheduler.GetNow(), retry_time_));
+}
+
+void CallStore::ScheduleRead() {
+  needs_read_ = true;
+  ScheduleCommit();
+}
+
+void CallStore::FailRequests(const Error& error) {
+  for (const auto& [number, request] : std::exchange(requests_, {})) request.callback(error);
+}
+
+void CallStore::ExpireRequests() {
+  std::vector<Request> expired_requests;
+  for (auto entry = requests_.begin(); entry != requests_.end();) {
+    if (entry->second.deadline <= context_.scheduler.GetNow()) {
+      expired_requests.push_back(std::move(requests_.extract(entry++).mapped()));
+    } else {
+      deadline_timer_.StartNoLaterThan((entry++)->second.deadline);
+    }
+  }
+  for (const Request& request : expired_requests) {
+    context_.counters.Increment("call_commands_timed_out");
+    request.callback(
+        MakeControlPlaneError(fmt::format("etcd has not committed the change of call_id={}{}{}", call_id_,
+                                          last_error_.empty() ? "" : ": ", last_error_)));
+  }
+}
+
+void CallStore::StartAttempt() {
+  needs_attempt_ = false;
+  tasks_.AddTask(RunAttempt(), [this](const Result<bool>& needs_attempt) {
+    if (needs_attempt) {
+      last_error_.clear();
+      if (*needs_attempt || needs_attempt_) ScheduleCommit();
+      return;
+    }
+    last_error_ = needs_attempt.GetError().message;
+    if (needs_attempt.GetError().code == ErrorCode::kDataCorrupted) FailRequests(needs_attempt.GetError());
+    const TimeDelta delay = backoff_.TakeDelay(context_.scheduler);
+    retry_time_ =
+        context_.scheduler.GetNow() + (requests_.empty() ? delay : std::min(delay, kMaxRequestRetryDelay));
+    ScheduleCommit();
+  });
+}
+
+Task<Result<bool>> CallStore::RunAttempt() {
+  if (needs_read_) {
+    const Status status = co_await ReadRecord();
+    if (!status) co_return status.GetError();
+  }
+  const Batch batch = PrepareBatch();
+  if (!batch.needs_write && batch.results.empty()) {
+    backoff_.Reset();
+    if (HasExpired()) co_return co_await DeleteHead();
+    co_return false;
+  }
+  const Result<bool> is_committed = co_await CommitBatch(batch);
+  if (!is_committed) co_return is_committed;
+  if (!*is_committed) {
+    context_.counters.Increment("call_commit_conflicts");
+    co_return Error{ErrorCode::kUnavailable, "another node has changed the call or its recording"};
+  }
+  backoff_.Reset();
+  for (const auto& [number, result] : batch.results) {
+    if (const auto request = requests_.extract(number)) request.mapped().callback(result);
+  }
+  co_return true;
+}
+
+Task<Result<MetadataResponse>> CallStore::ExecuteTransaction(MetadataTransaction transaction) {
+  Channel<Result<MetadataResponse>> responses;
+  context_.metadata_store.ExecuteTransaction(std::move(transaction), responses.CreateCallback());
+  co_return co_await responses.Receive();
+}
+
+Task<Status> CallStore::ReadRecord() {
+  MetadataTransaction transaction;
+  transaction.reads = CreateCallReads(call_id_);
+  transaction.reads.push_back(
+      {.key = GetSessionPrefix(call_id_), .is_prefix = true, .limit = kSessionPageSize});
+  Result<MetadataResponse> response = co_await ExecuteTransaction(transaction);
+  if (!response) co_return response.GetError();
+  const Revision head_revision = GetHeadRevision(*response);
+  read_revision_ = response->revision;
+  if (head_revision == head_revision_) {
+    needs_read_ = false;
+    co_return kOk;
+  }
+  Result<CallRecord> record = DecodeCallReads(*response);
+  if (!record) co_return record.GetError();
+  transaction.reads.erase(transaction.reads.begin() + 1);
+  while (true) {
+    const std::vector<MetadataEntry>& entries = response->reads.back();
+    for (const MetadataEntry& entry : entries) {
+      const Result<SessionRecord> session = SessionFormat::Decode(entry.value, entry.key);
+      if (!session) co_return session.GetError();
+      record->SetSession(session->id, *session);
+    }
+    if (std::ssize(entries) < kSessionPageSize) break;
+    transaction.reads.back().start_after = entries.back().key;
+    response = co_await ExecuteTransaction(transaction);
+    if (!response) co_return response.GetError();
+    if (GetHeadRevision(*response) != head_revision)
+      co_return Error{ErrorCode::kUnavailable, "the call has changed between two pages of its sessions"};
+  }
+  committed_ = *std::move(record);
+  head_revision_ = head_revision;
+  needs_read_ = is_working_current_ = false;
+  const Incarnation self = context_.membership.GetSelf().identity.incarnation;
+  is_usable_ =
+      head_revision == 0 || GetGeneration(committed_.head.controller.incarnation) >= GetGeneration(self);
+  if (is_usable_) callbacks_.on_changed(nullptr);
+  if (context_.event_observer != nullptr && head_revision != 0)
+    context_.event_observer->HandleCallLoaded(call_id_);
+  co_return kOk;
+}
+
+Result<CommandResult> CallStore::AddCommand(Batch& batch, const CallCommand& command) {
+  Result<CallChanges> changes = ApplyCommand(working_, command, context_.scheduler.GetWallTime());
+  if (!changes) return changes.GetError();
+  const CommandResult result = changes->result;
+  if (changes->head.sequence == working_.head.sequence) return result;
+  is_working_current_ = false;
+  changes->ApplyTo(working_);
+  batch.changes.AppendChanges(*std::move(changes));
+  batch.needs_write = true;
+  ++batch.command_count;
+  if (command.id != 0) ++batch.identified_count;
+  return result;
+}
+
+CallStore::Batch CallStore::PrepareBatch() {
+  if (!std::exchange(is_working_current_, true)) working_ = committed_;
+  Batch batch;
+  const Membership& membership = context_.membership;
+  const NodeIdentity self = membership.GetSelf().identity;
+  const CallHead& head = committed_.head;
+  if (head.controller != self || needs_fence_) {
+    const CallCommand claim{ClaimCall{self, membership.IsRevoked(head.controller),
+                                      ToInteger(membership.MakeEpoch(read_revision_)) << kSequenceBitCount}};
+    std::ignore = AddCommand(batch, claim);
+    // A call that is only read, and has no timeout pending, needs no controller.
+    batch.needs_write = head.IsActive() || needs_fence_ || !is_usable_;
+  }
+  const auto close_ended_sessions = [&] {
+    while (working_.head.end_sequence != 0 && !batch.IsFull())
+      std::ignore = AddCommand(batch, {CloseEndedSession()});
+  };
+  close_ended_sessions();
+  for (uint64_t sequence = UINT64_MAX; is_usable_ && !batch.IsFull() && sequence != working_.head.sequence;) {
+    sequence = working_.head.sequence;
+    for (const CallCommand& command : callbacks_.list_due_commands(working_)) {
+      if (!batch.IsFull()) std::ignore = AddCommand(batch, command);
+    }
+  }
+  for (auto entry = requests_.begin(); entry != requests_.end() && is_usable_ && !batch.IsFull(); ++entry) {
+    batch.results.emplace(entry->first, AddCommand(batch, entry->second.create_command(working_)));
+    batch.priority = std::min(batch.priority, entry->second.priority);
+    close_ended_sessions();
+  }
+  return batch;
+}
+
+Task<Result<std::vector<StoredRecording>>> CallStore::AddRecordingWrites(
+    const std::vector<RecordingEdit>& edits, MetadataTransaction& transaction) {
+  std::vector<StoredRecording> recordings;
+  for (const RecordingEdit& edit : edits) {
+    if (edit.type == RecordingEdit::Type::kCreate) {
+      const uint32_t generation = GetGeneration(context_.membership.GetSelf().identity.incarnation);
+      recordings.push_back({edit.recording_id, {.cluster_generation = generation}});
+    } else if (recordings.empty() || recordings.back().id != edit.recording_id) {
+      Result<StoredRecording> stored = co_await context_.catalog.ReadRecording(edit.recording_id);
+      if (!stored && stored.GetError().code == ErrorCode::kUnavailable) co_return stored.GetError();
+      // A record that is lost or unreadable must not block the call's other commands.
+      if (!stored) continue;
+      recordings.push_back(*std::move(stored));
+    }
+    edit.ApplyTo(recordings.back().record);
+  }
+  for (StoredRecording& recording : recordings) context_.catalog.AddRecordWrite(recording, transaction);
+  co_return recordings;
+}
+
+MetadataTransaction CallStore::CreateTransaction() const {
+  const std::string head_key = GetCallKey(kCallHeadPrefix, call_id_);
+  return {.conditions = {{head_key, *head_revision_},
+                         MakeRegisteredCondition(context_.membership.GetSelf().identity)}};
+}
+
+Task<Result<bool>> CallStore::CommitBatch(const Batch& batch) {
+  const CallChanges& changes = batch.changes;
+  MetadataTransaction transaction = CreateTransaction();
+  transaction.priority = batch.priority;
+  const OutboxEntry outbox_entry{changes.events};
+  const bool has_events = batch.needs_write && context_.event_observer != nullptr && !changes.events.empty();
+  if (batch.needs_write) transaction.writes = CreateCallWrites(call_id_, committed_, changes);
+  if (has_events)
+    transaction.writes.push_back(
+        {GetOutboxKey(call_id_, changes.head.sequence), OutboxFormat::Encode(outbox_entry)});
+  Result<std::vector<StoredRecording>> recordings =
+      co_await AddRecordingWrites(changes.recording_edits, transaction);
+  if (!recordings) co_return recordings.GetError();
+
+  const Result<MetadataResponse> response = co_await ExecuteTransaction(transaction);
+  if (!response || !response->conditions_held) {
+    needs_read_ = true;
+    needs_fence_ |= !response && batch.needs_write;
+    if (!response) co_return response.GetError();
+    co_return false;
+  }
+  if (!batch.needs_write) co_return true;
+  context_.counters.Increment("call_transactions");
+  head_revision_ = response->revision;
+  changes.ApplyTo(committed_);
+  needs_fence_ = false;
+  is_working_current_ = true;
+  for (StoredRecording& recording : *recordings)
+    context_.catalog.AnnounceWrite(recording, response->revision);
+  if (has_events) context_.event_observer->HandleOutboxEntry(call_id_, changes.head.sequence, outbox_entry);
+  const bool was_usable = is_usable_;
+  is_usable_ = true;
+  callbacks_.on_changed(was_usable ? &changes : nullptr);
+  co_return true;
+}
+
+bool CallStore::HasExpired() const {
+  return head_revision_ != 0 && !committed_.head.IsActive() && committed_.GetSessions().empty() &&
+         !committed_.settings.expiry_time && committed_.head.expiry_time <= context_.scheduler.GetWallTime();
+}
+
+Task<Result<bool>> CallStore::DeleteHead() {
+  MetadataTransaction transaction = CreateTransaction();
+  transaction.writes = {{GetCallKey(kCallHeadPrefix, call_id_)}};
+  const Result<MetadataResponse> response = co_await ExecuteTransaction(transaction);
+  needs_read_ = true;
+  if (!response) co_return response.GetError();
+  if (!response->conditions_held)
+    co_return Error{ErrorCode::kUnavailable, "another node has changed the call"};
+  co_return true;
+}
+
+}  // namespace ronde

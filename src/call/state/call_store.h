@@ -1,0 +1,123 @@
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "base/counters.h"
+#include "base/io/backoff.h"
+#include "base/io/task.h"
+#include "call/state/call_changes.h"
+#include "call/state/call_commands.h"
+#include "cluster/membership/membership.h"
+#include "recording/catalog/recording_catalog.h"
+
+namespace ronde {
+
+// Everything in it outlives the stores.
+struct CallStoreContext {
+  Scheduler& scheduler;
+  Membership& membership;
+  MetadataStore& metadata_store;
+  RecordingCatalog& catalog;
+  Counters& counters;
+  EventObserver* event_observer = nullptr;
+};
+
+// Commits the commands of one call, for its controller. One transaction is in flight, and waiting commands
+// share the next. Each is conditional on the revision of the call's head and on this incarnation's
+// registration, so two stores of one call are harmless. After an unknown outcome, the store reads the call
+// again and writes the head, so that the earlier transaction cannot be applied later.
+class CallStore {
+ public:
+  // No callback may destroy the store.
+  struct Callbacks {
+    // Returns the commands that are due in `record`, such as leaves and timeouts, up to `kMaxDueCount`. They
+    // precede all requests. It is called again with their result until they have no effect, so a caller need
+    // not remember what it has listed.
+    std::function<std::vector<CallCommand>(const CallRecord& record)> list_due_commands;
+    // Runs before the callbacks of the requests. `changes` is null if the record was read.
+    std::function<void(const CallChanges* changes)> on_changed;
+  };
+  struct Request {
+    // Runs for each attempt, with the state that the command will be applied to.
+    std::function<CallCommand(const CallRecord& record)> create_command;
+    // At this time the request fails as `control_plane_unavailable`, with an unknown outcome.
+    Timestamp deadline;
+    // Runs once, never from inside `AddRequest`, unless the store is destroyed first. A refusal too reflects
+    // the current state.
+    std::function<void(const Result<CommandResult>&)> callback;
+    MetadataPriority priority = MetadataPriority::kNormal;
+  };
+  static constexpr size_t kMaxDueCount = 48;
+
+  CallStore(const CallStoreContext& context, CallId call_id, Callbacks callbacks);
+
+  // Returns the committed state, or null before the first read and while the meeting of a restored backup is
+  // not ended yet. It is outdated only if another store has written since.
+  const CallRecord* FindRecord() const { return is_usable_ ? &committed_ : nullptr; }
+  void AddRequest(Request request);
+  // Call when a command may have become due.
+  void ScheduleCommit();
+  // Call on a sign that another store has written.
+  void ScheduleRead();
+  void FailRequests(const Error& error);
+  // No request waits, and no transaction is in flight.
+  bool IsIdle() const { return requests_.empty() && tasks_.GetTaskCount() == 0; }
+  bool IsReadPending() const { return needs_read_; }
+  // Nothing is left to commit or to resolve, as of the last attempt.
+  bool IsSettled() const { return IsIdle() && is_usable_ && !needs_read_ && !needs_fence_; }
+  // Nothing of the call is needed any more, so the next commit deletes its head.
+  bool HasExpired() const;
+
+ private:
+  struct Batch {
+    CallChanges changes;
+    bool needs_write = false;
+    size_t command_count = 0;
+    size_t identified_count = 0;
+    MetadataPriority priority = MetadataPriority::kNormal;
+    std::map<uint64_t, Result<CommandResult>> results;  // By request number.
+
+    bool IsFull() const;
+  };
+
+  void StartAttempt();
+  // Returns whether another attempt is needed at once.
+  Task<Result<bool>> RunAttempt();
+  Task<Status> ReadRecord();
+  // Applies the due commands and the waiting requests to `working_`.
+  Batch PrepareBatch();
+  Result<CommandResult> AddCommand(Batch& batch, const CallCommand& command);
+  // Adds the records that `edits` change to `transaction`, and returns them.
+  Task<Result<std::vector<StoredRecording>>> AddRecordingWrites(const std::vector<RecordingEdit>& edits,
+                                                                MetadataTransaction& transaction);
+  // Returns false if a condition did not hold.
+  Task<Result<bool>> CommitBatch(const Batch& batch);
+  Task<Result<bool>> DeleteHead();
+  MetadataTransaction CreateTransaction() const;
+  Task<Result<MetadataResponse>> ExecuteTransaction(MetadataTransaction transaction);
+  void ExpireRequests();
+
+  const CallStoreContext& context_;
+  const CallId call_id_;
+  const Callbacks callbacks_;
+  CallRecord committed_;
+  CallRecord working_;  // `committed_` and the batch in flight.
+  std::optional<Revision> head_revision_;
+  Revision read_revision_ = 0;  // Of the metadata store at the last read.
+  bool is_usable_ = false;
+  bool is_working_current_ = false;
+  bool needs_read_ = true;
+  bool needs_fence_ = false;
+  bool needs_attempt_ = false;
+  std::map<uint64_t, Request> requests_;
+  uint64_t next_request_number_ = 0;
+  std::string last_error_;
+  Backoff backoff_;
+  Timestamp retry_time_;
+  Timer attempt_timer_;
+  Timer deadline_timer_;
+  TaskSet tasks_;
+};
+
+}  // namespace ronde

@@ -1,0 +1,169 @@
+// The active recording, and the meeting to which it is bound.
+
+#include <fmt/format.h>
+
+#include "call/state/transition.h"
+
+namespace ronde {
+namespace {
+
+using EditType = RecordingEdit::Type;
+
+// Two nodes' readings of the cluster clock differ by less.
+constexpr TimeDelta kClockTolerance = 50ms;
+
+// Requests of different nodes have no sequence number before they arrive, so only their times can show that
+// one was delayed. This can only refuse a request.
+bool IsDelayedBeyond(WallTime request_time, std::optional<WallTime> later_time, WallTime now) {
+  return later_time > request_time + kClockTolerance && later_time <= now;
+}
+
+CallEvent& AddRecordingEvent(Transition& transition, CallEventType type) {
+  CallEvent& event = transition.AddEvent(type);
+  event.recording_id = transition.head.recording->id;
+  return event;
+}
+
+void BindRecording(Transition& transition, uint64_t sequence) {
+  RecordingIntent& recording = *transition.head.recording;
+  recording.binding_sequence = sequence;
+  recording.entry_count = 1;
+  transition.EditRecording(EditType::kBind, transition.now);
+}
+
+}  // namespace
+
+void AddRecordedEntry(Transition& transition, const SessionRecord& session,
+                      const std::optional<Absence>& absence, bool has_media) {
+  std::optional<RecordingIntent>& recording = transition.head.recording;
+  if (!recording || recording->exclusion) return;
+  if (!recording->IsBound()) {
+    BindRecording(transition, session.entry_sequence);
+  } else if (absence) {
+    std::ignore = Apply(transition, MarkAbsence{*absence});
+    recording->exclusion = {session.entry_sequence, transition.now};
+    return;
+  } else {
+    recording->absence.reset();
+    ++recording->entry_count;
+  }
+  if (has_media) std::ignore = Apply(transition, ReportMediaStart{transition.now});
+}
+
+void AddRecordedExit(Transition& transition, const SessionRecord& session, WallTime time) {
+  std::optional<RecordingIntent>& recording = transition.head.recording;
+  if (!recording || !recording->Includes(session)) return;
+  // The removal of a lost participant does not show that it was present.
+  if (recording->absence && time >= transition.now) time = recording->absence->empty_time;
+  recording->leave_time = std::max(time, std::min(recording->leave_time.value_or(time), transition.now));
+  recording->absence.reset();
+}
+
+void RemoveRecordedEntry(Transition& transition, const SessionRecord& session) {
+  std::optional<RecordingIntent>& recording = transition.head.recording;
+  if (!recording || !recording->Includes(session) || session.entry_sequence < recording->binding_sequence ||
+      --recording->entry_count > 0)
+    return;
+  const bool has_later_sessions = recording->exclusion.has_value();
+  recording = {.id = recording->id,
+               .request_time = recording->request_time,
+               .sequence = transition.TakeSequence(),
+               .fault = recording->fault};
+  transition.EditRecording(EditType::kUnbind, transition.now);
+  if (has_later_sessions) BindRecording(transition, transition.TakeSequence());
+}
+
+void StopActiveRecording(Transition& transition, StopReason reason, WallTime time) {
+  if (!transition.head.recording) return;
+  transition.EditRecording(EditType::kStop, time).stop_reason = reason;
+  AddRecordingEvent(transition, CallEventType::kRecordingStopped).stop_reason = reason;
+  transition.changes.result.recording_id = transition.head.recording->id;
+  transition.head.recording.reset();
+}
+
+Status Apply(Transition& transition, const BeginRecording& command) {
+  CallHead& head = transition.head;
+  if (IsDelayedBeyond(command.request_time, head.stop_request_time, transition.now))
+    return Error{ErrorCode::kConflict, "a later stop or end of the call has cancelled this start"};
+  if (command.requester && transition.record.FindSession(*command.requester) == nullptr)
+    return Error{ErrorCode::kConflict, "the participant who requested this start is no longer in the call"};
+  if (command.absence) StopActiveRecording(transition, command.absence->reason, command.absence->empty_time);
+  if (!head.recording) {
+    head.recording = {.id = command.recording_id, .sequence = transition.TakeSequence()};
+    transition.EditRecording(EditType::kCreate, transition.now);
+    AddRecordingEvent(transition, CallEventType::kRecordingStarted);
+  }
+  head.recording->request_time = command.request_time;
+  if (!head.recording->IsBound() && (command.has_participants || command.requester)) {
+    BindRecording(transition, transition.TakeSequence());
+    if (command.has_media) std::ignore = Apply(transition, ReportMediaStart{transition.now});
+  }
+  transition.changes.result.recording_id = head.recording->id;
+  return kOk;
+}
+
+Status Apply(Transition& transition, const EndRecording& command) {
+  CallHead& head = transition.head;
+  const bool is_requested = command.reason == StopReason::kRequested;
+  if (command.recording_id && (!head.recording || head.recording->id != command.recording_id)) return kOk;
+  if (!command.recording_id && head.recording &&
+      IsDelayedBeyond(command.time, head.recording->request_time, transition.now)) {
+    return Error{
+        ErrorCode::kConflict,
+        fmt::format("recording_id={} was started after this stop, and continues", head.recording->id)};
+  }
+  if (is_requested) head.stop_request_time = command.time;
+  StopActiveRecording(transition, command.reason, is_requested ? transition.now : command.time);
+  return kOk;
+}
+
+Status Apply(Transition& transition, const MarkAbsence& command) {
+  std::optional<RecordingIntent>& recording = transition.head.recording;
+  if (!recording || !recording->IsBound() || recording->absence) return kOk;
+  recording->absence = command.absence;
+  recording->sequence = transition.TakeSequence();
+  return kOk;
+}
+
+Status Apply(Transition& transition, const ContinueRecording& /*command*/) {
+  std::optional<RecordingIntent>& recording = transition.head.recording;
+  if (!recording) return kOk;
+  if (!recording->IsBound()) BindRecording(transition, transition.TakeSequence());
+  if (recording->exclusion) ++recording->entry_count;
+  recording->absence.reset();
+  recording->exclusion.reset();
+  return kOk;
+}
+
+Status Apply(Transition& transition, const ReportMediaStart& command) {
+  std::optional<RecordingIntent>& recording = transition.head.recording;
+  if (recording && !std::exchange(recording->has_media, true))
+    transition.EditRecording(EditType::kStartMedia, command.time);
+  return kOk;
+}
+
+Status Apply(Transition& transition, const ReportSaveFault& command) {
+  std::optional<RecordingIntent>& recording = transition.head.recording;
+  if (!recording || std::exchange(recording->fault, command.fault) == command.fault) return kOk;
+  transition.EditRecording(EditType::kSetFault, transition.now).fault = command.fault;
+  AddRecordingEvent(transition,
+                    command.fault ? CallEventType::kRecordingNotSaving : CallEventType::kRecordingSaving)
+      .fault = command.fault;
+  return kOk;
+}
+
+Status Apply(Transition& transition, const ReportMissingEncoder& command) {
+  std::optional<RecordingIntent>& recording = transition.head.recording;
+  if (recording && std::exchange(recording->refusal_time, command.end_time) != command.end_time)
+    transition.EditRecording(EditType::kMarkMissingEncoder, command.start_time).end_time = command.end_time;
+  return kOk;
+}
+
+Status Apply(Transition& transition, const ReportUpload& command) {
+  CallEvent& event = transition.AddEvent(CallEventType::kRecordingUploaded);
+  event.recording_id = command.recording_id;
+  event.upload = command.copy;
+  return kOk;
+}
+
+}  // namespace ronde

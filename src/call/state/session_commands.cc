@@ -1,0 +1,151 @@
+// Meetings and the sessions of their participants.
+
+#include <fmt/format.h>
+
+#include "call/state/transition.h"
+
+namespace ronde {
+namespace {
+
+CallEvent& AddSessionEvent(Transition& transition, CallEventType type, const SessionRecord& session) {
+  CallEvent& event = transition.AddEvent(type);
+  event.participant_id = session.id;
+  event.identity = session.identity;
+  event.name = session.name;
+  return event;
+}
+
+void OpenSession(Transition& transition, SessionRecord session, bool is_resumed) {
+  CallHead& head = transition.head;
+  if (head.meeting_number == 0) {
+    CallEvent& event = transition.AddEvent(CallEventType::kCallStarted);
+    event.is_resumed = is_resumed;
+    head.meeting_number = event.number;
+  }
+  CallEvent& event = AddSessionEvent(transition, CallEventType::kParticipantJoined, session);
+  event.is_resumed = is_resumed;
+  session.event_number = event.number;
+  session.timeout.reset();
+  head.presence_time = transition.now;
+  transition.changes.sessions[session.id] = session;
+}
+
+void ReportDeparture(Transition& transition, const SessionRecord& session, DepartureReason reason,
+                     WallTime time) {
+  // A leave can be reported after a later join.
+  WallTime& presence_time = transition.head.presence_time;
+  presence_time = std::max(time, std::min(presence_time, transition.now));
+  CallEvent& event = AddSessionEvent(transition, CallEventType::kParticipantLeft, session);
+  event.number = session.event_number;
+  event.time = presence_time;
+  event.departure_reason = reason;
+}
+
+void EndMeeting(Transition& transition, std::optional<DepartureReason> reason) {
+  if (transition.head.meeting_number == 0) return;
+  CallEvent& event = transition.AddEvent(CallEventType::kCallEnded);
+  event.number = std::exchange(transition.head.meeting_number, 0);
+  event.departure_reason = reason;
+  if (!reason) event.time = std::min(transition.now, transition.head.presence_time + kEmptyMeetingTimeout);
+}
+
+}  // namespace
+
+void CloseSession(Transition& transition, const SessionRecord& session, DepartureReason reason,
+                  WallTime time) {
+  if (!session.timeout) ReportDeparture(transition, session, reason, time);
+  if (reason != DepartureReason::kReplaced) AddRecordedExit(transition, session, time);
+  transition.changes.sessions[session.id] = std::nullopt;
+}
+
+Status Apply(Transition& transition, const JoinCall& command) {
+  const Participant& participant = command.participant;
+  CommandResult& result = transition.changes.result;
+  RONDE_CHECK(transition.head.end_sequence == 0);
+  if (const SessionRecord* session = transition.record.FindSession(participant.id)) {
+    if (session->identity != participant.identity)
+      return Error{ErrorCode::kUnavailable,
+                   fmt::format("participant_id={} is in use", ToInteger(participant.id))};
+    result.session_number = session->number;
+    return kOk;
+  }
+  result.eviction =
+      transition.record.settings.FindEviction({.id = participant.id, .identity = participant.identity});
+  if (result.eviction) return kOk;
+
+  std::optional<Absence> absence = command.absence;
+  if (const SessionRecord* predecessor = transition.record.FindSession(participant.identity)) {
+    const std::optional<JoinSequence>& earlier = predecessor->join_sequence;
+    if (earlier && participant.join_sequence && earlier->client_id == participant.join_sequence->client_id) {
+      if (earlier->number > participant.join_sequence->number)
+        return Error{ErrorCode::kConflict, "a later join of this client has replaced this one"};
+      // The answer to the client's previous attempt was lost, so it has no token with which to resume.
+      if (!predecessor->timeout && transition.head.recording && transition.head.recording->entry_count == 1 &&
+          transition.head.recording->Includes(*predecessor))
+        absence.reset();
+    }
+    CloseSession(transition, *predecessor, DepartureReason::kReplaced, transition.now);
+  }
+  result.session_number = transition.TakeSequence();
+  const SessionRecord session{.id = participant.id,
+                              .number = result.session_number,
+                              .identity = participant.identity,
+                              .name = participant.name,
+                              .join_sequence = participant.join_sequence,
+                              .entry_sequence = result.session_number};
+  OpenSession(transition, session, /*is_resumed=*/false);
+  AddRecordedEntry(transition, session, absence, command.has_media);
+  return kOk;
+}
+
+Status Apply(Transition& transition, const ResumeSession& command) {
+  const SessionRecord* stored = transition.record.FindSession(command.participant_id);
+  if (stored == nullptr || !stored->timeout) return kOk;
+  SessionRecord session = *stored;
+  const std::optional<RecordingIntent>& recording = transition.head.recording;
+  const bool is_recorded = recording && recording->Includes(session);
+  if (!is_recorded) session.entry_sequence = transition.TakeSequence();
+  OpenSession(transition, session, /*is_resumed=*/true);
+  if (is_recorded) return Apply(transition, ContinueRecording());
+  AddRecordedEntry(transition, session, command.absence, /*has_media=*/false);
+  return kOk;
+}
+
+Status Apply(Transition& transition, const LeaveCall& command) {
+  const SessionRecord* session = transition.record.FindSession(command.participant_id);
+  if (session == nullptr) return kOk;
+  CloseSession(transition, *session, DepartureReason::kLeft, command.time);
+  if (command.is_unadmitted) RemoveRecordedEntry(transition, *session);
+  return kOk;
+}
+
+Status Apply(Transition& transition, const TimeOutSession& command) {
+  const SessionRecord* stored = transition.record.FindSession(command.participant_id);
+  if (stored == nullptr || stored->timeout) return kOk;
+  ReportDeparture(transition, *stored, DepartureReason::kTimeout,
+                  std::min(transition.now, command.loss_time + kParticipantTimeout));
+  SessionRecord session = *stored;
+  session.timeout = {transition.TakeSequence(), command.loss_time};
+  transition.changes.sessions[session.id] = session;
+  transition.head.expiry_time =
+      std::max(transition.head.expiry_time, command.loss_time + kResumeTokenLifetime);
+  return kOk;
+}
+
+Status Apply(Transition& transition, const CloseMeeting& /*command*/) {
+  if (transition.record.GetOpenSessionCount() == 0) EndMeeting(transition, std::nullopt);
+  return kOk;
+}
+
+Status Apply(Transition& transition, const CloseEndedSession& /*command*/) {
+  if (transition.head.end_sequence == 0) return kOk;
+  const std::map<ParticipantId, SessionRecord>& sessions = transition.record.GetSessions();
+  if (!sessions.empty())
+    CloseSession(transition, sessions.begin()->second, DepartureReason::kCallEnded, transition.now);
+  if (sessions.size() > 1) return kOk;
+  EndMeeting(transition, DepartureReason::kCallEnded);
+  transition.head.end_sequence = 0;
+  return kOk;
+}
+
+}  // namespace ronde

@@ -1,0 +1,87 @@
+// Moderation, the layout, and a call's creation and end.
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "call/state/apply_command.h"
+#include "call/state/transition.h"
+
+namespace ronde {
+namespace {
+
+// Readmissions share the capacity of the removals, and the oldest is dropped first.
+void LimitReadmissions(CallSettings& settings) {
+  auto& numbers = settings.min_session_numbers;
+  while (!numbers.empty() && numbers.size() + settings.removals.size() > kMaxRestrictedIdentityCount)
+    numbers.erase(std::ranges::min_element(numbers, {}, [](const auto& entry) { return entry.second; }));
+}
+
+void StoreSettings(Transition& transition, CallSettings settings) {
+  transition.head.settings_version = settings.version = Epoch{transition.TakeSequence()};
+  transition.changes.settings = std::move(settings);
+}
+
+}  // namespace
+
+Status Apply(Transition& transition, const ChangeSettings& command) {
+  const WallTime now = transition.now;
+  CallHead& head = transition.head;
+  CallSettings settings = transition.record.settings;
+  settings.expiry_time = std::max(settings.expiry_time.value_or(now), now + command.ttl);
+  head.expiry_time = std::max(head.expiry_time, *settings.expiry_time);
+  const SessionRecord* session = transition.record.FindSession(command.identity);
+  transition.changes.result.was_connected = command.identity.empty()
+                                                ? transition.record.GetOpenSessionCount() > 0
+                                                : session != nullptr && !session->timeout;
+  auto& muted_kinds = settings.muted_kinds_by_identity;
+  switch (command.action) {
+    case SettingsAction::kCreate:
+      settings.end_time.reset();
+      settings.creation_time = settings.creation_time.value_or(now);
+      break;
+    case SettingsAction::kEnd:
+      settings.end_time = settings.end_time.value_or(now);
+      settings.creation_time.reset();
+      muted_kinds.clear();
+      head.end_sequence = settings.min_session_number = transition.TakeSequence();
+      head.stop_request_time = now;
+      StopActiveRecording(transition, StopReason::kCallEnded, now);
+      break;
+    case SettingsAction::kSetLayout:
+      settings.layout = command.layout;
+      break;
+    case SettingsAction::kRemove:
+      settings.removals.try_emplace(command.identity, Removal{transition.TakeSequence()});
+      if (session != nullptr) CloseSession(transition, *session, DepartureReason::kRemoved, now);
+      break;
+    case SettingsAction::kReadmit:
+      if (settings.removals.erase(command.identity) > 0)
+        settings.min_session_numbers[command.identity] = transition.TakeSequence();
+      break;
+    case SettingsAction::kMute:
+      if (command.is_muted) {
+        muted_kinds[command.identity].insert(command.kind);
+      } else {
+        muted_kinds[command.identity].erase(command.kind);
+        if (muted_kinds[command.identity].empty()) muted_kinds.erase(command.identity);
+      }
+      break;
+  }
+  LimitReadmissions(settings);
+  if (std::max(settings.removals.size(), muted_kinds.size()) > kMaxRestrictedIdentityCount) {
+    return Error{ErrorCode::kResourceExhausted,
+                 fmt::format("the call already has {} {} identities", kMaxRestrictedIdentityCount,
+                             command.action == SettingsAction::kMute ? "muted" : "removed")};
+  }
+  StoreSettings(transition, std::move(settings));
+  return kOk;
+}
+
+Status Apply(Transition& transition, const ExpireSettings& /*command*/) {
+  const std::optional<WallTime>& expiry_time = transition.record.settings.expiry_time;
+  if (expiry_time && *expiry_time <= transition.now) StoreSettings(transition, {});
+  return kOk;
+}
+
+}  // namespace ronde

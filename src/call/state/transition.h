@@ -1,0 +1,58 @@
+#pragma once
+
+#include "base/result.h"
+#include "call/state/call_changes.h"
+#include "call/state/call_commands.h"
+
+namespace ronde {
+
+// One application of a command: it reads `record`, and writes only `changes`. Private to `ApplyCommand`.
+struct Transition {
+  const CallRecord& record;
+  const WallTime now;
+  CallChanges changes{record.head};
+  CallHead& head = changes.head;
+
+  uint64_t TakeSequence() { return ++head.sequence; }
+  // The result is valid until the next event. It has a new number.
+  CallEvent& AddEvent(CallEventType type) {
+    return changes.events.emplace_back(CallEvent{type, TakeSequence(), now});
+  }
+  // The result is valid until the next edit.
+  RecordingEdit& EditRecording(RecordingEdit::Type type, WallTime time) {
+    return changes.recording_edits.emplace_back(RecordingEdit{type, head.recording->id, time});
+  }
+};
+
+// session_commands.cc
+Status Apply(Transition& transition, const JoinCall& command);
+Status Apply(Transition& transition, const ResumeSession& command);
+Status Apply(Transition& transition, const LeaveCall& command);
+Status Apply(Transition& transition, const TimeOutSession& command);
+Status Apply(Transition& transition, const CloseMeeting& command);
+Status Apply(Transition& transition, const CloseEndedSession& command);
+void CloseSession(Transition& transition, const SessionRecord& session, DepartureReason reason,
+                  WallTime time);
+
+// settings_commands.cc
+Status Apply(Transition& transition, const ChangeSettings& command);
+Status Apply(Transition& transition, const ExpireSettings& command);
+
+// recording_commands.cc
+Status Apply(Transition& transition, const BeginRecording& command);
+Status Apply(Transition& transition, const EndRecording& command);
+Status Apply(Transition& transition, const MarkAbsence& command);
+Status Apply(Transition& transition, const ContinueRecording& command);
+Status Apply(Transition& transition, const ReportMediaStart& command);
+Status Apply(Transition& transition, const ReportSaveFault& command);
+Status Apply(Transition& transition, const ReportMissingEncoder& command);
+Status Apply(Transition& transition, const ReportUpload& command);
+// These do nothing without an active recording. With `absence`, the session does not continue its meeting.
+void AddRecordedEntry(Transition& transition, const SessionRecord& session,
+                      const std::optional<Absence>& absence, bool has_media);
+void AddRecordedExit(Transition& transition, const SessionRecord& session, WallTime time);
+// Undoes `AddRecordedEntry` for a session whose client never was in the call.
+void RemoveRecordedEntry(Transition& transition, const SessionRecord& session);
+void StopActiveRecording(Transition& transition, StopReason reason, WallTime time);
+
+}  // namespace ronde
