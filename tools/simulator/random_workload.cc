@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "testing/simulated_io/random_source.h"
+#include "tools/simulator/random_script.h"
 #include "tools/workload/workload.h"
 
 namespace ronde::tools {
@@ -14,6 +15,7 @@ namespace {
 // Times are in milliseconds.
 constexpr int kLastFaultTime = 9000;
 constexpr int kMaxFaultDuration = 7000;
+constexpr int kMaxScriptOnlyFaultDuration = 26'000;
 // Quality may take 5 s to return after a client's link recovers.
 constexpr int kRecoveryDuration = 7000;
 // A room that sends only receiver reports needs this much longer.
@@ -29,6 +31,7 @@ constexpr int kMinMeetingDuration = 2500;
 // Saved segments are promised to survive two failed disks.
 constexpr int kMaxLostDiskCount = 2;
 constexpr int kMaxModeratedClientCount = 2;
+constexpr double kScriptOnlyShare = 0.3;
 
 // Each statement draws at most one value, since the order of evaluation of arguments is unspecified.
 class WorkloadGenerator {
@@ -37,14 +40,20 @@ class WorkloadGenerator {
 
   std::string GenerateText() {
     AddCluster();
+    if (random_.GenerateBoolean(kScriptOnlyShare)) return GenerateScriptOnlyText();
     AddCalls();
     const bool is_staggered = random_.GenerateBoolean(0.6);
     AddFaults(is_staggered);
     if (has_ended_call_) AddFinalCall();
     int duration = random_.GenerateBoolean(0.15) ? AddRepeatedCall() : fault_end_time_ + kQuietDuration;
     if (random_.GenerateBoolean(0.2)) duration = std::max(duration, AddBackToBackMeetings());
+    text_ += GenerateRandomScripts(random_, /*script_count=*/2, first_fault_time_, fault_end_time_, duration);
     // A client's link fault freezes video at any time of its duration, also during another fault's recovery.
-    const bool has_overlapping_faults = is_staggered || has_link_fault_;
+    return FormatWorkload(duration, /*has_overlapping_faults=*/is_staggered || has_link_fault_);
+  }
+
+ private:
+  std::string FormatWorkload(int duration, bool has_overlapping_faults) const {
     return fmt::format(
         "name = \"random\"\nseed = {}\nduration_s = {}\nwarmup_s = 4\nrecovered_by_s = "
         "{}\noverlapping_faults = {}\n{}",
@@ -52,7 +61,29 @@ class WorkloadGenerator {
         has_overlapping_faults, text_);
   }
 
- private:
+  // Without other calls a run is cheap, so its faults can outlast the timeouts of sessions and meetings. Many
+  // of them are outages of etcd.
+  std::string GenerateScriptOnlyText() {
+    is_script_only_ = true;
+    std::vector<EventAction> actions(DrawInteger(1, 4));
+    for (EventAction& action : actions) {
+      action =
+          DrawChoice({EventAction::kStopMetadata, EventAction::kKillMetadata, EventAction::kImpairMetadata});
+      if (random_.GenerateBoolean(0.4)) continue;
+      do {
+        action = DrawAction();
+      } while (IsClientAction(action));
+    }
+    int time = DrawInteger(1000, 8000);
+    for (int count = DrawInteger(1, 6); count > 0; --count) {
+      AddFault(actions[random_.GenerateBelow(actions.size())], time);
+      time += DrawInteger(0, DrawChoice({0, 100, 1000, 3000, 8000}));
+    }
+    const int duration = fault_end_time_ + kQuietDuration;
+    text_ += GenerateRandomScripts(random_, /*script_count=*/4, first_fault_time_, fault_end_time_, duration);
+    return FormatWorkload(duration, /*has_overlapping_faults=*/true);
+  }
+
   static double ToFileSeconds(int milliseconds) { return milliseconds / 1000.0; }
 
   int DrawInteger(int min, int max) { return min + static_cast<int>(random_.GenerateBelow(max - min + 1)); }
@@ -175,7 +206,9 @@ class WorkloadGenerator {
     if (can_remove_camera && ++moderated_client_count_ > kMaxModeratedClientCount) return;
     // Clients can be selected once all have joined.
     if (IsClientAction(action)) time = std::max(time, 1500);
-    const int duration = DrawInteger(50, DrawChoice({1000, kMaxFaultDuration, kMaxFaultDuration}));
+    const int duration =
+        DrawInteger(50, DrawChoice({1000, kMaxFaultDuration,
+                                    is_script_only_ ? kMaxScriptOnlyFaultDuration : kMaxFaultDuration}));
     if (has_basic_rooms_ && action <= EventAction::kDropLink)
       fault_end_time_ = std::max(fault_end_time_, time + duration + kBasicRoomRecoveryDelay);
     first_fault_time_ = std::min(first_fault_time_, time);
@@ -203,11 +236,12 @@ class WorkloadGenerator {
   }
 
   std::string_view DrawRole() {
+    if (is_script_only_) return DrawChoice({"random", "most_participants", "most_encodes"});
     return DrawChoice({"encoder", "encoder", "controller", "source", "relay", "replica"});
   }
 
   void AddRole(std::string_view role) {
-    AddString("calls", "main");
+    if (!is_script_only_) AddString("calls", "main");
     AddString("target", role);
   }
 
@@ -263,7 +297,7 @@ class WorkloadGenerator {
         return;
       }
       case EventAction::kCorruptDisk:
-        return AddRole("replica");
+        return AddRole(is_script_only_ ? "random" : "replica");
       case EventAction::kSkewNodeClock:
         AddTargets();
         return AddClockOffset();
@@ -316,6 +350,7 @@ class WorkloadGenerator {
   int moderated_client_count_ = 0;
   int first_fault_time_ = kLastFaultTime;
   int fault_end_time_ = 0;
+  bool is_script_only_ = false;
   bool has_ended_call_ = false;
   bool has_link_fault_ = false;
   bool has_basic_rooms_ = false;
