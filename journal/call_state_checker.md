@@ -1,0 +1,39 @@
+# One checker for joins, API answers, webhooks and recordings
+
+## Problem
+
+The random faults checked media. No run sent a webhook, and its only API requests were one start and stop per recording and an occasional removal. So the bugs of
+the call state were found one by one, each by a scenario written for it, and 20,000 passing seeds said nothing about them.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| More actions for the planned calls | Rejected. Every media check derives its demand from the plan, which would have to predict the outcome of each racing readmission. |
+| A linearizability search against a model of the whole state machine | Rejected. The model would be a second copy of the product's logic, including its timeouts, and a failed search does not say which answer is wrong. |
+| Scripted calls beside the planned ones, and one invariant per documented promise | Chosen. A removal, a mute and an end are each a flag with intervals, which is certain or possible during an observation. The webhooks give the order of the sessions. |
+
+A script's clients are the load generator's phones, with video. So the same run shows whether a muted frame was delivered, and whose tiles a recording has.
+The steps are in the workload file, so a failure shrinks by deleting lines. The planned calls and their rooms go through the same checks of admission and webhooks.
+
+## What it found in release 0.2.1
+
+Of seeds 1 to 300, 186 failed, where the earlier checks fail 6 of 20,000. Each row counts the seeds in which it was a check's first violation.
+
+| Seeds | Violation |
+|---|---|
+| 149 | `recording.started` arrives again with the same ID and another time |
+| 34 | A join is admitted without etcd, which that release allowed |
+| 15 | `timeout` for a participant that was absent for less than 20 s |
+| 4 | An admitted participant has no event, as when its identity joins twice within milliseconds |
+| 4 | A recording stops for `participants_left` after the next `joined` |
+| 2 | A second `call.started` without an end |
+| 2 | A replaced session resumes |
+| 1 | Two sessions of one identity in the wrong order |
+
+## Wrong guesses
+
+- **A start of a recording of an ended call must fail.** It waits for the next meeting, as the manual says.
+- **A mute outlasts the call's end.** Only removals are promised to outlast a new creation, so the checker allows both.
+- **A conflict on a resume was the product's fault.** The script had given one token and generation to two clients.
+- **A refused join never has events.** A node that cannot learn a commit's outcome must still answer. The checker allows such a session only near a fault, and not if etcd stayed down.
