@@ -52,7 +52,7 @@ std::vector<MetadataWrite> ListSessionWrites(std::string_view id, int64_t first_
 
 }  // namespace
 
-CallTraffic::CallTraffic(Scheduler& scheduler, std::vector<MetadataStore*> stores, uint64_t seed)
+CallTraffic::CallTraffic(Scheduler& scheduler, const std::vector<MetadataStore*>& stores, uint64_t seed)
     : scheduler_(scheduler), random_engine_(seed), arrival_timer_(scheduler, [this] { AddDueCommands(); }) {
   for (MetadataStore* store : stores) {
     nodes_.push_back({store});
@@ -68,6 +68,7 @@ CallTraffic::CallTraffic(Scheduler& scheduler, std::vector<MetadataStore*> store
 
 std::vector<MetadataWrite> CallTraffic::ListInitialEntries(size_t node_count) {
   std::vector<MetadataWrite> entries;
+  entries.reserve(node_count * (1 + kCallsPerNode * (1 + kInitialSessionCount)));
   for (size_t index = 0; index < node_count; ++index)
     entries.push_back({FormatNodeKey(index), std::string(kValueSize, 'n')});
   for (size_t index = 0; index < kCallsPerNode * node_count; ++index) {

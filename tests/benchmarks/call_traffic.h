@@ -21,7 +21,7 @@ struct LatencySample {
 class CallTraffic {
  public:
   // The references must outlive this object. `stores` has one element per node.
-  CallTraffic(Scheduler& scheduler, std::vector<MetadataStore*> stores, uint64_t seed);
+  CallTraffic(Scheduler& scheduler, const std::vector<MetadataStore*>& stores, uint64_t seed);
 
   // The keys that the peak has for `node_count` nodes. They must be stored before `LoadCalls`.
   static std::vector<MetadataWrite> ListInitialEntries(size_t node_count);
