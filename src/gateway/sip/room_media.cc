@@ -122,12 +122,9 @@ Status RoomMedia::Negotiate(SipDescription remote, SdpRole role) {
 void RoomMedia::UpdateParticipant() {
   if (entry_ || (record_.predates_restore && !is_started_)) return;
   Participant& participant = record_.admission.participant;
-  // After a takeover before the ACK, the room joins with its answer to the re-INVITE.
-  if (record_.term == 0 || is_started_) participant.is_dialling = !is_started_;
+  participant.is_dialling = participant.session_number == 0;
   if (!participant_) {
-    // Until the controller has named the meeting, it may know no earlier generation as joined.
-    if (record_.term == 0 && participant.session_number == 0)
-      participant.join_generation = participant.generation;
+    if (participant.is_dialling) participant.join_generation = participant.generation;
     participant_.emplace(context_, record_.admission, connection_, record_.composite_time, callbacks_);
     if (const auto time = std::exchange(record_.claim_time, std::nullopt))
       participant_->HandlePreviousOwnerEnd(*time);
@@ -145,12 +142,17 @@ void RoomMedia::OpenEntry(RoomEntry::Options options, std::function<void(Result<
   entry_.emplace(context_, connection_, std::move(options), std::move(on_finished));
 }
 
-// The new generation requests a keyframe of the camera, which is running already.
-void RoomMedia::EnterCall() {
-  entry_.reset();
-  ++record_.admission.participant.generation;
-  connection_.RebaseVideoTimestamps();
+void RoomMedia::EnterCall(const JoinOutcome& outcome) {
+  Participant& participant = record_.admission.participant;
+  participant.session_number = outcome.session_number;
+  if (entry_) {
+    entry_.reset();
+    // The new generation requests a keyframe of the camera, which is running already.
+    participant.join_generation = ++participant.generation;
+    connection_.RebaseVideoTimestamps();
+  }
   UpdateParticipant();
+  participant_->MarkAsJoined(outcome.session_number);
 }
 
 void RoomMedia::HandleKeyframeRequest() {
@@ -274,6 +276,11 @@ void RoomMedia::SetPresence(RoomPresence presence) {
 bool RoomMedia::IsReceivingVideo() const {
   const std::optional<SipStream>& video = remote_.streams[MediaKind::kVideo];
   return video && video->is_receiving;
+}
+
+bool RoomMedia::IsSendingMedia() const {
+  return std::ranges::any_of(
+      remote_.streams, [](const std::optional<SipStream>& stream) { return stream && stream->is_sending; });
 }
 
 void RoomMedia::SaveParticipantState() {

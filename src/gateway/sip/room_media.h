@@ -16,8 +16,8 @@ class RoomMedia {
   // `EnterCall`.
   void OpenEntry(RoomEntry::Options options, std::function<void(Result<CallId>)> on_finished);
   bool IsAtEntry() const { return entry_.has_value(); }
-  // `record.admission` now has the call.
-  void EnterCall();
+  // The join of `record.admission` is committed.
+  void EnterCall(const JoinOutcome& outcome);
 
   // Applies `record.remote_sdp`. Without one, every supported format is assumed until the room answers.
   Status Initialize();
@@ -42,6 +42,7 @@ class RoomMedia {
   void HandleKeyframeRequest();
   void HandleKey(RoomEntry::KeyPath path, char key);
   bool IsReceivingVideo() const;
+  bool IsSendingMedia() const;
   RoomConnection& GetConnection() { return connection_; }
   // Copies what changes with each packet into the record.
   void UpdateRecord();

@@ -27,6 +27,10 @@ int SelectStatus(ErrorCode code) {
 
 }  // namespace
 
+std::string DescribeError(const Error& error) {
+  return error.cause.empty() ? error.message : fmt::format("{}: {}", error.cause, error.message);
+}
+
 std::string FormatContactUser(Incarnation incarnation) {
   return fmt::format("{}{}", kContactUserPrefix, ToInteger(incarnation));
 }
@@ -48,7 +52,7 @@ SipMessage CreateRefusal(const SipMessage& request, int status, std::string_view
 }
 
 SipMessage CreateRefusal(const SipMessage& request, const Error& error, std::string_view to_tag) {
-  SipMessage response = CreateRefusal(request, SelectStatus(error.code), error.message, to_tag);
+  SipMessage response = CreateRefusal(request, SelectStatus(error.code), DescribeError(error), to_tag);
   if (error.retry_after > 0us) response.AddHeader("Retry-After", std::to_string(error.GetRetrySeconds()));
   return response;
 }

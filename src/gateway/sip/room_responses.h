@@ -10,6 +10,9 @@ inline constexpr uint32_t kMinSessionSeconds = 90;  // RFC 4028, section 4.
 inline constexpr std::string_view kContactUserPrefix = "ronde-";
 std::string FormatContactUser(Incarnation incarnation);
 
+// Returns the text for a Warning or a Reason header. It starts with the error's `cause`, if there is one.
+std::string DescribeError(const Error& error);
+
 // Adds Allow, Accept and Supported.
 void AddCapabilityHeaders(SipMessage& message);
 

@@ -13,6 +13,8 @@ namespace {
 constexpr uint32_t kSequenceNumbersPerTerm = 1'000'000;
 constexpr TimeDelta kMaintenanceInterval = 1s;
 constexpr TimeDelta kAdmissionTimeout = 5s;
+// Covers the election of an etcd leader, and the failover of a controller.
+constexpr TimeDelta kCommitTimeout = 2s;
 // After this long without a packet or a refresh, a re-INVITE tests whether the room still exists.
 constexpr TimeDelta kSilenceTimeout = 30s;
 // A room that sends no media still sends RTCP every 5 s, on average (RFC 3550, section 6.2).
@@ -192,13 +194,33 @@ void RoomSession::RepeatStatus(Timestamp now) {
   SendInfo(std::move(info));
 }
 
+void RoomSession::CommitJoin() {
+  if (join_) return;
+  const Admission& admission = record_.admission;
+  join_ = context_.edge.GetCall(admission.call_id)
+              .CommitJoin(admission.participant, media_.IsSendingMedia(), kCommitTimeout,
+                          std::bind_front(&RoomSession::HandleJoinOutcome, this));
+}
+
+void RoomSession::HandleJoinOutcome(const Result<JoinOutcome>& outcome) {
+  if (!outcome || outcome->eviction) {
+    eviction_ = outcome ? MakeEvictionError(*outcome->eviction) : outcome.GetError();
+    return eviction_timer_.StartAfter({});
+  }
+  media_.EnterCall(*outcome);
+  ReplicateRecord();
+  ReportAdmission();
+}
+
 // A room whose composite is refused is answered too. It gets audio, and other cameras where it can decode
 // them.
 void RoomSession::AnswerInvite() {
-  if (media_.IsReceivingVideo() && !decision_ && !media_.IsAtEntry()) return;
+  if (!media_.IsAtEntry() && !HasJoined()) {
+    if (!media_.IsReceivingVideo() || decision_) CommitJoin();
+    return;
+  }
   UpdateVideoStatus();
   const auto& [invite, peer] = *first_invite_;
-  if (!replicator_.IsReplicated() && !media_.IsAtEntry()) return;
   SipMessage response = CreateAcceptance(invite);
   AddVideoStatus(response);
   context_.endpoint.SendResponse(response, peer);
@@ -231,8 +253,7 @@ void RoomSession::FinishEntry(const Result<CallId>& call_id) {
   if (state_ == State::kEnded) return;
   record_.admission.call_id = *call_id;
   record_.admission.participant.join_time = context_.scheduler.GetWallTime();
-  media_.EnterCall();
-  ReplicateRecord();
+  CommitJoin();
 }
 
 void RoomSession::HandleCancel(const SipMessage& cancel, const SipPeer& peer) {
@@ -500,9 +521,9 @@ void RoomSession::SendFastUpdate() {
 void RoomSession::ReplicateRecord() {
   if (!IsOwner()) return;
   media_.UpdateRecord();
-  if (media_.IsAtEntry()) return;
+  if (!HasJoined()) return;
   replicator_.ReplicateRecord();
-  if (state_ != State::kAdmitting) replicator_.PersistRecord();
+  replicator_.PersistRecord();
 }
 
 // Unlike other causes, this does not wait for the lease: a standby would end the dialog too.
@@ -510,7 +531,7 @@ void RoomSession::Evict() {
   if (state_ == State::kEnded) return;
   if (state_ == State::kAdmitting)
     return RefuseInvite(CreateRefusal(first_invite_->first, *eviction_, GetLocalTag()));
-  SendBye(eviction_->message);
+  SendBye(DescribeError(*eviction_));
   // A successor that has claimed the room learns of the eviction itself.
   state_ == State::kHandingOver ? FinishHandover(true) : EndSession(eviction_->message);
 }
@@ -625,6 +646,7 @@ void RoomSession::EndSession(std::string_view cause, Departure departure,
                ToInteger(record_.GetId()), cause);
   if (departure == Departure::kLeft) media_.MarkAsLeft(leave_age);
   state_ = State::kEnded;
+  join_.reset();
   replicator_.DeleteRecord();
   reinvite_guard_.CancelCallbacks();
   guard_.CancelCallbacks();

@@ -55,6 +55,8 @@ class RoomSession {
   void ReportRecordingFault();
   void AddRecordingFault(SipMessage& message) const;
   void RepeatStatus(Timestamp now);
+  void CommitJoin();
+  void HandleJoinOutcome(const Result<JoinOutcome>& outcome);
   void AnswerInvite();
   void RefuseInvite(SipMessage response);
   // Returns true if the status differs from the one that was last reported.
@@ -98,6 +100,7 @@ class RoomSession {
   // See `EdgeCall::RemoveMember` for `leave_age`.
   void EndSession(std::string_view cause, Departure departure = Departure::kLeft,
                   std::optional<TimeDelta> leave_age = {});
+  bool HasJoined() const { return record_.admission.participant.session_number != 0; }
   // The node is the room's only owner, and may send it requests.
   bool IsOwner() const { return state_ != State::kHandingOver && state_ != State::kEnded; }
 
@@ -133,6 +136,7 @@ class RoomSession {
   RoomReplicator replicator_;
   RoomMedia media_;
   std::optional<RoomHandover> handover_;
+  std::optional<Registration> join_;  // Present once the join was requested.
   CallbackGuard reinvite_guard_;
   CallbackGuard guard_;
 };
