@@ -28,12 +28,12 @@ Error MakeMovingError(const CallId& call_id) {
 }  // namespace
 
 ControllerService::ControllerService(const ControllerContext& context, RecordingService& recording_service,
-                                     MetadataStore& metadata_store, EventObserver* event_observer)
+                                     MetadataStore& metadata_store, bool has_webhooks)
     : slot_shortage_(context.scheduler, context.membership),
       context_(context),
       recording_service_(recording_service),
       store_context_{context.scheduler, context.membership, metadata_store, recording_service.GetCatalog(),
-                     context.counters,  event_observer},
+                     context.counters,  has_webhooks},
       maintenance_timer_(context.scheduler, [this] { RunMaintenance(); }) {
   context_.slot_shortage = &slot_shortage_;
   context_.metadata_store = &metadata_store;
@@ -243,7 +243,7 @@ void ControllerService::ObserveRecordings() {
                    });
   };
   RecordingObserver observer{.on_writer_status = send_status};
-  if (store_context_.event_observer != nullptr) observer.on_uploaded = report_upload;
+  if (store_context_.has_webhooks) observer.on_uploaded = report_upload;
   registrations_.push_back(recording_service_.SetObserver(std::move(observer)));
 }
 

@@ -17,9 +17,9 @@ namespace ronde {
 // Runs the controllers of the calls that the rendezvous hash assigns to this incarnation.
 class ControllerService {
  public:
-  // The arguments must outlive this object. `event_observer` may be null.
+  // The arguments must outlive this object.
   ControllerService(const ControllerContext& context, RecordingService& recording_service,
-                    MetadataStore& metadata_store, EventObserver* event_observer = nullptr);
+                    MetadataStore& metadata_store, bool has_webhooks = false);
 
   std::vector<CallId> ListCalls() const;
   // Returns the calls that have participants, in order of ID.

@@ -43,23 +43,18 @@ struct CallEvent {
                   recording_id, stop_reason, fault, upload)
 };
 
-// The events of one transaction, in order.
+// The events of one transaction, in order. Webhook delivery and the upgrade write the other fields.
 struct OutboxEntry {
   std::vector<CallEvent> events;
+  // Of an entry without `events`.
+  WallTime time;
+  // JSON objects that an earlier release had not delivered.
+  std::vector<std::string> formatted_events;
+  // The entry is an `events.lost`. It replaces the call's entries from `first_lost_key` on, if that is set.
+  uint64_t lost_count = 0;
+  std::string first_lost_key;
 
-  RONDE_SERIALIZE(events)
-};
-
-// Present on a node with webhooks. Without it, no outbox entry is written.
-class EventObserver {
- public:
-  virtual ~EventObserver() = default;
-  // This node has committed an entry of the call. It saves polling, and is not called for an entry whose
-  // commit had an unknown outcome.
-  virtual void HandleOutboxEntry(const CallId& call_id, uint64_t sequence, const OutboxEntry& entry) = 0;
-  // This node has read the call's state, at a takeover or after an unknown outcome. The outbox may have
-  // entries of which it was not told.
-  virtual void HandleCallLoaded(const CallId& call_id) = 0;
+  RONDE_SERIALIZE(events, time, formatted_events, lost_count, first_lost_key)
 };
 
 }  // namespace ronde

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "base/hash.h"
+
 namespace ronde {
 
 std::string GetCallKey(std::string_view prefix, const CallId& call_id) {
@@ -12,7 +14,12 @@ std::string GetSessionPrefix(const CallId& call_id) {
   return fmt::format("/ronde/calls/sessions/{}/", call_id);
 }
 
-std::string GetOutboxPrefix(const CallId& call_id) { return fmt::format("{}{}/", kOutboxPrefix, call_id); }
+std::string GetOutboxShardPrefix(int shard) { return fmt::format("{}{:02x}/", kOutboxPrefix, shard); }
+
+std::string GetOutboxPrefix(const CallId& call_id) {
+  const auto shard = static_cast<int>(ComputeHash(AsBytes(call_id)) % kOutboxShardCount);
+  return fmt::format("{}{}/", GetOutboxShardPrefix(shard), call_id);
+}
 
 std::string GetOutboxKey(const CallId& call_id, uint64_t sequence) {
   return fmt::format("{}{:016x}", GetOutboxPrefix(call_id), sequence);

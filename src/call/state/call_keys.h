@@ -5,7 +5,7 @@
 //   heads/<call_id>                      CallHead
 //   settings/<call_id>                   CallSettings, until they expire
 //   sessions/<call_id>/<participant_id>  SessionRecord
-//   outbox/<call_id>/<sequence>          OutboxEntry, until webhook delivery deletes it
+//   outbox/<shard>/<call_id>/<sequence>  OutboxEntry, until webhook delivery deletes it
 //   active/<call_id>                     the controller, while `CallHead::IsActive`
 //   created/<call_id>                    empty, while the settings have a `creation_time`
 //
@@ -32,9 +32,16 @@ using ActiveCallFormat = RecordFormat<NodeIdentity, 1>;
 // `prefix` is one of the above.
 std::string GetCallKey(std::string_view prefix, const CallId& call_id);
 std::string GetSessionPrefix(const CallId& call_id);
+// The calls' hashes spread them over this many shards, which have two hexadecimal digits.
+inline constexpr int kOutboxShardCount = 256;
+std::string GetOutboxShardPrefix(int shard);
 std::string GetOutboxPrefix(const CallId& call_id);
 // The keys of a call sort by `sequence`.
 std::string GetOutboxKey(const CallId& call_id, uint64_t sequence);
+
+// Exceeds each sequence number that a call has used up to `epoch`, also before its head was deleted, because
+// a transaction uses fewer than 1,024.
+inline uint64_t GetMinSequence(Epoch epoch) { return ToInteger(epoch) << 10; }
 
 // Returns the writes that turn the stored `record` into the result of `changes`, without events and records
 // of recordings.

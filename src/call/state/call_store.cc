@@ -17,10 +17,8 @@ constexpr TimeDelta kMaxRequestRetryDelay = 100ms;
 constexpr int kSessionPageSize = 1000;
 // Keeps a transaction small enough for the metadata proxy to batch it.
 constexpr size_t kMaxSessionWriteCount = 48;
-// A transaction uses fewer than 2^kSequenceBitCount sequence numbers, so the numbers of a call stay below
-// those that a later revision of the metadata store gives it.
+// Keeps the sequence numbers of a transaction within the limit of `GetMinSequence`.
 constexpr size_t kMaxCommandCount = 100;
-constexpr int kSequenceBitCount = 10;
 // Bounds the memory of a call while the metadata store is unavailable.
 constexpr size_t kMaxRequestCount = 20'000;
 
@@ -171,8 +169,6 @@ Task<Status> CallStore::ReadRecord() {
   is_usable_ =
       head_revision == 0 || GetGeneration(committed_.head.controller.incarnation) >= GetGeneration(self);
   if (is_usable_) callbacks_.on_changed(nullptr);
-  if (context_.event_observer != nullptr && head_revision != 0)
-    context_.event_observer->HandleCallLoaded(call_id_);
   co_return kOk;
 }
 
@@ -198,7 +194,7 @@ CallStore::Batch CallStore::PrepareBatch() {
   const CallHead& head = committed_.head;
   if (head.controller != self || needs_fence_) {
     const CallCommand claim{ClaimCall{self, membership.IsRevoked(head.controller),
-                                      ToInteger(membership.MakeEpoch(read_revision_)) << kSequenceBitCount}};
+                                      GetMinSequence(membership.MakeEpoch(read_revision_))}};
     std::ignore = AddCommand(batch, claim);
     // A call that is only read, and has no timeout pending, needs no controller.
     batch.needs_write = head.IsActive() || needs_fence_ || !is_usable_;
@@ -252,12 +248,10 @@ Task<Result<bool>> CallStore::CommitBatch(const Batch& batch) {
   const CallChanges& changes = batch.changes;
   MetadataTransaction transaction = CreateTransaction();
   transaction.priority = batch.priority;
-  const OutboxEntry outbox_entry{changes.events};
-  const bool has_events = batch.needs_write && context_.event_observer != nullptr && !changes.events.empty();
   if (batch.needs_write) transaction.writes = CreateCallWrites(call_id_, committed_, changes);
-  if (has_events)
+  if (batch.needs_write && context_.has_webhooks && !changes.events.empty())
     transaction.writes.push_back(
-        {GetOutboxKey(call_id_, changes.head.sequence), OutboxFormat::Encode(outbox_entry)});
+        {GetOutboxKey(call_id_, changes.head.sequence), OutboxFormat::Encode({changes.events})});
   Result<std::vector<StoredRecording>> recordings =
       co_await AddRecordingWrites(changes.recording_edits, transaction);
   if (!recordings) co_return recordings.GetError();
@@ -277,7 +271,6 @@ Task<Result<bool>> CallStore::CommitBatch(const Batch& batch) {
   is_working_current_ = true;
   for (StoredRecording& recording : *recordings)
     context_.catalog.AnnounceWrite(recording, response->revision);
-  if (has_events) context_.event_observer->HandleOutboxEntry(call_id_, changes.head.sequence, outbox_entry);
   const bool was_usable = is_usable_;
   is_usable_ = true;
   callbacks_.on_changed(was_usable ? &changes : nullptr);

@@ -20,7 +20,8 @@ struct CallStoreContext {
   MetadataStore& metadata_store;
   RecordingCatalog& catalog;
   Counters& counters;
-  EventObserver* event_observer = nullptr;
+  // Without webhooks, no outbox entry is written.
+  bool has_webhooks = false;
 };
 
 // Commits the commands of one call, for its controller. One transaction is in flight, and waiting commands

@@ -1,1 +1,1 @@
-ronde_add_module(webhook DEPENDS ronde_api ronde_controller ronde_crypto TEST_DEPENDS ronde_fake_cluster)
+ronde_add_module(webhook DEPENDS ronde_api ronde_call_state ronde_crypto ronde_recording_writer)

@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <ranges>
-
 #include "base/crypto/hmac.h"
 #include "cluster/membership/cluster_clock.h"
 
@@ -20,10 +18,22 @@ std::string CreateWebhookSignature(std::string_view secret, WallTime now, std::s
   return fmt::format("t={},v1={:02x}", seconds, fmt::join(digest, ""));
 }
 
-void WebhookSender::SendEvents(std::span<const WebhookEvent> events,
+void WebhookSender::WaitForCapacity(std::function<void()> callback) {
+  waiting_callbacks_.push_back(std::move(callback));
+  RunWaitingCallbacks();
+}
+
+void WebhookSender::RunWaitingCallbacks() {
+  while (request_count_ < WebhookTransport::kMaxConcurrentRequests && !waiting_callbacks_.empty()) {
+    const std::function<void()> callback = std::move(waiting_callbacks_.front());
+    waiting_callbacks_.pop_front();
+    callback();
+  }
+}
+
+void WebhookSender::SendEvents(std::span<const std::string> events,
                                std::function<void(const Status&)> callback) {
-  std::string body = fmt::format(R"({{"events":[{}]}})",
-                                 fmt::join(events | std::views::transform(&WebhookEvent::text), ","));
+  std::string body = fmt::format(R"({{"events":[{}]}})", fmt::join(events, ","));
   std::string signature = CreateWebhookSignature(secret_, GetExternalTime(scheduler_), body);
   ++request_count_;
   transport_.PostJson(
@@ -40,6 +50,7 @@ void WebhookSender::SendEvents(std::span<const WebhookEvent> events,
           spdlog::warn("a webhook request failed and is retried: {}", status.GetError().message);
         }
         callback(status);
+        RunWaitingCallbacks();
       }));
 }
 

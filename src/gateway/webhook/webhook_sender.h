@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <span>
 
 #include "base/counters.h"
@@ -8,10 +9,6 @@
 #include "base/lifetime.h"
 
 namespace ronde {
-
-struct WebhookEvent {
-  std::string text;  // A JSON object.
-};
 
 // Returns the header "Ronde-Signature": "t=<Unix seconds>,v1=<hexadecimal HMAC-SHA256 of "<t>.<body>">".
 std::string CreateWebhookSignature(std::string_view secret, WallTime now, std::string_view body);
@@ -24,14 +21,19 @@ class WebhookSender {
   WebhookSender(Scheduler& scheduler, Counters& counters, WebhookTransport& transport, std::string secret)
       : scheduler_(scheduler), counters_(counters), transport_(transport), secret_(std::move(secret)) {}
 
-  bool HasCapacity() const { return request_count_ < WebhookTransport::kMaxConcurrentRequests; }
-  void SendEvents(std::span<const WebhookEvent> events, std::function<void(const Status&)> callback);
+  // Runs `callback` once it may call `SendEvents`, in the order of these calls. That can be at once.
+  void WaitForCapacity(std::function<void()> callback);
+  // `events` are JSON objects.
+  void SendEvents(std::span<const std::string> events, std::function<void(const Status&)> callback);
 
  private:
+  void RunWaitingCallbacks();
+
   Scheduler& scheduler_;
   Counters& counters_;
   WebhookTransport& transport_;
   const std::string secret_;
+  std::deque<std::function<void()>> waiting_callbacks_;
   int request_count_ = 0;
   Timestamp next_warning_time_;
   CallbackGuard guard_;

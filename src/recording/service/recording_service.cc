@@ -129,6 +129,8 @@ RecordingService::RecordingService(const RecordingEnvironment& environment)
 
 RecordingService::~RecordingService() = default;
 
+RecordingContext& RecordingService::GetContext() { return components_->context; }
+
 Registration RecordingService::SetObserver(RecordingObserver observer) {
   components_->observer = std::move(observer);
   return Registration([this] { components_->observer = {}; });

@@ -22,6 +22,7 @@ namespace ronde {
 class Membership;
 class Messenger;
 class ObjectStore;
+struct RecordingContext;
 class WorkerPool;
 
 // Everything in it outlives the RecordingService.
@@ -70,6 +71,9 @@ class RecordingService {
 
   explicit RecordingService(const RecordingEnvironment& environment);
   ~RecordingService();
+
+  // For the modules that keep pages in the replicated storage.
+  RecordingContext& GetContext();
 
   // There is one observer at a time. The registration must not outlive the service.
   Registration SetObserver(RecordingObserver observer);

@@ -28,14 +28,6 @@ std::vector<ArchivePage> SplitPage(ArchivePage page) {
   return parts;
 }
 
-Task<Result<Revision>> CommitTransaction(RecordingContext& context, MetadataTransaction transaction) {
-  const Result<MetadataResponse> response = co_await context.catalog.ExecuteTransaction(transaction);
-  if (!response) co_return response.GetError();
-  if (!response->conditions_held)
-    co_return Error{ErrorCode::kConflict, "the archive was changed concurrently"};
-  co_return response->revision;
-}
-
 // Returns the record that puts the page into use, with the revision that it replaces. Until then the stored
 // record is that of a retired page, so the files of an interrupted attempt expire.
 Task<Result<StoredRecording>> StorePage(RecordingContext& context, ArchivePage page) {
@@ -117,6 +109,55 @@ Task<Status> EraseRecordKeys(RecordingContext& context, std::vector<StoredRecord
     if (!revision) co_return revision.GetError();
   }
   co_return kOk;
+}
+
+Task<Result<Revision>> ExchangePages(RecordingContext& context, std::string index_prefix,
+                                     std::set<RecordingId> old_ids, ArchivePage content,
+                                     std::string index_value) {
+  MetadataTransaction transaction;
+  std::vector<StoredRecording> old_pages;
+  for (const RecordingId& page_id : old_ids) {
+    transaction.conditions.push_back({index_prefix + page_id, 0, MetadataCondition::Comparison::kNotEqual});
+    transaction.writes.push_back({index_prefix + page_id});
+    Result<StoredRecording> page = co_await context.catalog.ReadRecording(page_id);
+    if (!page && page.GetError().code == ErrorCode::kUnavailable) co_return page.GetError();
+    if (!page) continue;
+    page->record.stop_time = context.scheduler.GetWallTime();
+    page->record.MarkDeleted(*page->record.stop_time);
+    AddRecordWrite(old_pages.emplace_back(*page), transaction);
+  }
+  std::optional<StoredRecording> new_page;
+  if (!content.empty()) {
+    const Result<StoredRecording> page = co_await StorePage(context, content);
+    if (!page) co_return page.GetError();
+    transaction.writes.push_back({index_prefix + page->id, index_value});
+    AddRecordWrite(new_page.emplace(*page), transaction);
+  }
+  const Result<Revision> revision = co_await CommitTransaction(context, transaction);
+  // The replicas read the records, so they also learn the outcome of a transaction that has failed.
+  if (new_page) old_pages.push_back(*new_page);
+  for (const StoredRecording& page : old_pages)
+    context.messenger.SendToMany(page.record.storage_nodes, CheckRecordingMessage{page.id});
+  co_return revision;
+}
+
+Task<Result<ArchivePage>> ReadPage(RecordingContext& context, RecordingId page_id) {
+  const Result<StoredRecording> page = co_await context.catalog.ReadRecording(page_id);
+  if (!page) co_return page.GetError();
+  // Not kDataCorrupted: the caller has yet to see that the page was exchanged.
+  if (page->record.ledgers.empty()) co_return CreateNotFoundError(page_id);
+  const ReadSegmentRequest request{page->record.GetLedgerId(page_id, 0)};
+  const Result<Segment> segment =
+      co_await FetchSegment(context, request, page->record.ledgers[0].fragments.at(0).nodes);
+  co_return segment ? DecodePage(*segment) : segment.GetError();
+}
+
+Task<Result<Revision>> CommitTransaction(RecordingContext& context, MetadataTransaction transaction) {
+  const Result<MetadataResponse> response = co_await context.catalog.ExecuteTransaction(transaction);
+  if (!response) co_return response.GetError();
+  if (!response->conditions_held)
+    co_return Error{ErrorCode::kConflict, "the archive was changed concurrently"};
+  co_return response->revision;
 }
 
 }  // namespace ronde

@@ -13,4 +13,17 @@ Task<Status> ReplacePage(RecordingContext& context, PageReference reference, Arc
 Task<Status> EraseRecordKeys(RecordingContext& context, std::vector<StoredRecording> recordings,
                              std::optional<MetadataCondition> condition);
 
+// Pages also serve other modules, which list them under their own keys "<index_prefix><page ID>".
+//
+// Deletes the pages `old_ids` and their keys, and stores `content` with `index_value` unless it is empty. It
+// is atomic, and fails if one of `old_ids` is no longer listed.
+Task<Result<Revision>> ExchangePages(RecordingContext& context, std::string index_prefix,
+                                     std::set<RecordingId> old_ids, ArchivePage content,
+                                     std::string index_value);
+// kDataCorrupted means that no copy is left.
+Task<Result<ArchivePage>> ReadPage(RecordingContext& context, RecordingId page_id);
+
+// Fails with kConflict if a condition does not hold.
+Task<Result<Revision>> CommitTransaction(RecordingContext& context, MetadataTransaction transaction);
+
 }  // namespace ronde

@@ -6,6 +6,7 @@
 #include "call/signalling/web_socket_client.h"
 #include "cluster/metadata/node_metadata_store.h"
 #include "server/node/node_incarnation.h"
+#include "server/upgrade/upgrade.h"
 
 namespace ronde {
 namespace {
@@ -48,23 +49,31 @@ void Node::StartRegistration() {
   membership_agent_ = std::make_unique<MembershipAgent>(
       MembershipAgent::Config{self, config_.monitor_addresses}, environment_.scheduler, *messenger_,
       *metadata_store_, environment_.counters,
-      MembershipAgent::Callbacks{
-          .on_registered =
-              [this] {
-                if (environment_.on_registered)
-                  environment_.on_registered(membership_agent_->GetSelf().identity);
-                incarnation_ = std::make_unique<NodeIncarnation>(
-                    config_, keys_, environment_, *messenger_, *membership_agent_,
-                    membership_agent_->GetClusterClock(), *room_handoff_, [this](bool is_decommissioned) {
-                      exit_ = is_decommissioned ? NodeExit::kDecommissioned : NodeExit::kDrained;
-                      LeaveCluster();
-                    });
-              },
-          .on_revoked = [this] { HandleRevocation(); }});
+      MembershipAgent::Callbacks{.on_registered = [this] { StartUpgrade(); },
+                                 .on_revoked = [this] { HandleRevocation(); }});
+}
+
+void Node::StartUpgrade() {
+  if (environment_.on_registered) environment_.on_registered(membership_agent_->GetSelf().identity);
+  upgrade_ = std::make_unique<Upgrade>(
+      RecordingEnvironment{membership_agent_->GetClusterClock(), membership_agent_->GetMetadataStore(),
+                           environment_.disk, *messenger_, *membership_agent_, environment_.counters},
+      environment_.webhook_transport != nullptr, [this] { StartIncarnation(); });
+}
+
+void Node::StartIncarnation() {
+  incarnation_ = std::make_unique<NodeIncarnation>(
+      config_, keys_, environment_, *messenger_, *membership_agent_, membership_agent_->GetClusterClock(),
+      *room_handoff_, [this](bool is_decommissioned) {
+        exit_ = is_decommissioned ? NodeExit::kDecommissioned : NodeExit::kDrained;
+        LeaveCluster();
+      });
+  upgrade_->MigrateRemainingFiles(incarnation_->GetRecordingService());
 }
 
 void Node::HandleRevocation() {
   is_leaving_ |= incarnation_ && incarnation_->GetDrain().IsStarted();
+  upgrade_.reset();
   incarnation_.reset();
   membership_agent_.reset();
   metadata_store_.reset();
@@ -81,7 +90,7 @@ void Node::Drain() { incarnation_ ? incarnation_->GetDrain().RequestDrain() : Le
 
 void Node::LeaveCluster() {
   is_leaving_ = true;
-  if (incarnation_) return membership_agent_->Deregister(exit_);
+  if (upgrade_) return membership_agent_->Deregister(exit_);
   HandleRevocation();
 }
 
@@ -90,6 +99,10 @@ void Node::HandleRequest(HttpRequest request, HttpResponder responder) {
     return responder({.content_type = "text/plain", .body = "ok\n"});
   const auto file = environment_.static_files.find(std::string(GetPath(request.target)));
   if (request.method == "GET" && file != environment_.static_files.end()) return responder(file->second);
+  if (!incarnation_ && upgrade_ && upgrade_->IsInProgress()) {
+    return responder(MakeErrorResponse(
+        {ErrorCode::kUnavailable, "the cluster is migrating the data of its previous release"}));
+  }
   if (!incarnation_) {
     const bool shows_problem = membership_agent_ && HasApiKey(request, keys_.api_key);
     return responder(MakeErrorResponse(

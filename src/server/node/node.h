@@ -55,6 +55,7 @@ class MembershipAgent;
 class Messenger;
 class NodeIncarnation;
 struct RoomHandoff;
+class Upgrade;
 
 // A media node. It registers with the cluster, and starts again as a new incarnation when the cluster
 // has revoked the current one.
@@ -83,6 +84,8 @@ class Node : public HttpService {
 
  private:
   void StartRegistration();
+  void StartUpgrade();
+  void StartIncarnation();
   void HandleRevocation();
 
   const NodeConfig config_;
@@ -92,8 +95,10 @@ class Node : public HttpService {
   std::unique_ptr<Messenger> messenger_;
   std::unique_ptr<MetadataStore> metadata_store_;
   std::unique_ptr<MembershipAgent> membership_agent_;
-  // Null until the node is registered.
+  // Null until the node is registered, and the data of earlier releases is migrated.
   std::unique_ptr<NodeIncarnation> incarnation_;
+  // Null until the node is registered.
+  std::unique_ptr<Upgrade> upgrade_;
   std::function<void(bool)> on_left_;
   bool is_leaving_ = false;
   NodeExit exit_ = NodeExit::kStopped;

@@ -87,7 +87,7 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeyRings
                       messenger, membership.GetMetadataStore()),
       controller_service_(
           {cluster_clock, messenger, membership, environment.counters, &call_history_, &environment.disk},
-          recording_service_, membership.GetMetadataStore()),
+          recording_service_, membership.GetMetadataStore(), environment.webhook_transport != nullptr),
       whip_service_(config.public_url, std::bind_front(&EdgeService::AcceptClient, &edge_)),
       edge_({cluster_clock, messenger, membership, stream_router_, environment.counters, config.placement,
              &call_history_, config.mix_observer},
@@ -114,6 +114,10 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeyRings
           },
           std::move(on_drained)),
       http_router_(keys.api_key) {
+  if (environment.webhook_transport != nullptr) {
+    webhooks_.emplace(recording_service_.GetContext(), membership.GetMetadataStore(),
+                      environment.webhook_transport, config.webhook_secret);
+  }
   if (environment.room_network != nullptr)
     rooms_.emplace(edge_, membership.GetMetadataStore(), *environment.room_network, keys.token_key,
                    pin_store_, environment.worker_pool, room_handoff);
@@ -183,6 +187,7 @@ NodeStatus NodeIncarnation::GetNodeStatus() const {
   status.unsaved_recording_count = static_cast<uint32_t>(unsaved_ids.size());
   status.unsaved_recording_ids = limit_ids(unsaved_ids);
   status.pending_upload_count = static_cast<uint32_t>(recording_service_.CountPendingUploads());
+  if (webhooks_) status.pending_webhook_count = static_cast<uint32_t>(webhooks_->CountPendingEvents());
   for (const CallSummary& call : controller_service_.ListActiveCalls("", SIZE_MAX)) {
     ++status.call_count;
     if (call.recording_id) ++status.recorded_call_count;

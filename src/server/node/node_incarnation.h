@@ -12,6 +12,7 @@
 #include "gateway/api/http_router.h"
 #include "gateway/sip/pin_change_log.h"
 #include "gateway/sip/room_service.h"
+#include "gateway/webhook/webhook_service.h"
 #include "gateway/whip/whip_service.h"
 #include "pipeline/encoding/rendition_host.h"
 #include "server/node/node.h"
@@ -50,6 +51,7 @@ class NodeIncarnation {
   StreamRouter stream_router_;
   RecordingService recording_service_;
   RenditionHost rendition_host_;
+  std::optional<WebhookService> webhooks_;  // Absent without a webhook URL.
   ControllerService controller_service_;
   WhipService whip_service_;
   EdgeService edge_;

@@ -1,0 +1,294 @@
+#include "gateway/webhook/outbox_shard.h"
+
+#include <spdlog/spdlog.h>
+
+#include <cstdlib>
+
+#include "recording/writer/archive_writer.h"
+
+// See base/io/task.h for why no temporary is part of a co_await expression.
+namespace ronde {
+namespace {
+
+constexpr TimeDelta kMinRetryDelay = 1s;
+constexpr TimeDelta kMaxRetryDelay = 1min;
+
+// A queue with an older event is dropped.
+constexpr TimeDelta kMaxEventAge = 24h;
+// Twice the joins and leaves of a call of 50,000.
+constexpr uint64_t kMaxEventsPerCall = 200'000;
+// About 300 MB of memory. Beyond it, each call of the node is limited to the second number.
+constexpr uint64_t kMaxEventsPerNode = 1'000'000;
+constexpr uint64_t kMinEventsPerCall = 10;
+// For a receiver that is gone for good, a node keeps the `events.lost` of at most this many calls.
+constexpr size_t kMaxRetainedCallCount = 10'000;
+
+// From this size on, a shard's entries move to a page: etcd holds at most 32 MB of all shards. A lower value
+// makes more pages, which have two keys each.
+constexpr size_t kMaxUnpagedSize = 128 << 10;
+constexpr size_t kMaxPageSize = 512 << 10;
+// Until a page is rewritten, a successor repeats its acknowledged events.
+constexpr TimeDelta kRewriteDelay = 30s;
+// Each page and each loss takes up to two operations of a transaction.
+constexpr size_t kMaxChangeCount = 30;
+
+constexpr TimeDelta kMaintenanceInterval = 1s;
+constexpr TimeDelta kWatchPollInterval = 20ms;
+constexpr TimeDelta kWatchTimeout = 10s;
+// An empty queue recognises the copies of acknowledged entries for this long.
+constexpr TimeDelta kQueueRetention = 1min;
+
+// Each entry that needs the page points to it, and so does the shard.
+size_t CountNeededEntries(const std::shared_ptr<OutboxPage>& page) {
+  return static_cast<size_t>(page.use_count() - 1);
+}
+
+}  // namespace
+
+OutboxShard::Call::Call(OutboxShard& shard, const CallId& call_id)
+    : queue(call_id), send_timer(shard.scheduler_, [&shard, call_id] { shard.RequestSend(call_id); }) {}
+
+OutboxShard::OutboxShard(OutboxContext& context, std::string prefix)
+    : context_(context),
+      scheduler_(context.recording.scheduler),
+      prefix_(std::move(prefix)),
+      page_prefix_(prefix_ + '~'),
+      maintenance_timer_(scheduler_, [this] { StartMaintenance(); }),
+      tasks_(scheduler_) {}
+
+uint64_t OutboxShard::CountEvents() const {
+  uint64_t event_count = 0;
+  for (const auto& [call_id, call] : calls_) event_count += call.queue.GetEventCount();
+  for (const auto& [page_id, page] : pages_) event_count += page->entry_count == 0 ? page->event_count : 0;
+  return event_count;
+}
+
+void OutboxShard::ApplyChanges(const MetadataChanges& changes) {
+  revision_ = changes.revision;
+  std::set<std::string> deleted_keys(changes.deleted_keys.begin(), changes.deleted_keys.end());
+  if (changes.is_snapshot)
+    std::ranges::move(ListStoredKeys(), std::inserter(deleted_keys, deleted_keys.end()));
+  for (const MetadataEntry& entry : changes.updated) {
+    deleted_keys.erase(entry.key);
+    if (entry.key.starts_with(page_prefix_)) {
+      const RecordingId page_id = entry.key.substr(page_prefix_.size());
+      if (pages_.contains(page_id)) continue;
+      pages_[page_id] =
+          std::make_shared<OutboxPage>(OutboxPage{page_id, std::strtoull(entry.value.c_str(), nullptr, 10)});
+      StartLoading();
+    } else if (entry.key.starts_with(prefix_)) {
+      AddEntry(entry.key, entry.value, nullptr);
+    }
+  }
+  for (const std::string& key : deleted_keys) RemoveKey(key);
+  if (!is_maintaining_ && (!calls_.empty() || !pages_.empty()))
+    maintenance_timer_.StartNoLaterThan(scheduler_.GetNow() + kMaintenanceInterval);
+}
+
+std::vector<std::string> OutboxShard::ListStoredKeys() const {
+  std::vector<std::string> keys;
+  for (const auto& [page_id, page] : pages_) keys.push_back(page_prefix_ + page_id);
+  for (const auto& [call_id, call] : calls_) {
+    for (const auto& [key, entry] : call.queue.GetEntries()) {
+      if (entry.is_in_metadata_store) keys.push_back(key);
+    }
+  }
+  return keys;
+}
+
+void OutboxShard::AddEntry(const std::string& key, const std::string& value,
+                           const std::shared_ptr<OutboxPage>& page) {
+  const CallId call_id = key.substr(prefix_.size(), key.rfind('/') - prefix_.size());
+  Call& call = calls_.try_emplace(call_id, *this, call_id).first->second;
+  call.change_time = scheduler_.GetNow();
+  context_.deleter.AddKeys(call.queue.AddEntry(key, value, page, scheduler_.GetWallTime()));
+  if (!call.is_sending && !call.send_timer.IsRunning()) call.send_timer.StartAfter({});
+}
+
+void OutboxShard::RemoveKey(const std::string& key) {
+  if (key.starts_with(page_prefix_)) {
+    const auto page = pages_.extract(key.substr(page_prefix_.size()));
+    if (!page) return;
+    page.mapped()->is_removed = true;
+    if (CountNeededEntries(page.mapped()) > 0) StartLoading();
+  } else if (key.starts_with(prefix_)) {
+    const auto call = calls_.find(key.substr(prefix_.size(), key.rfind('/') - prefix_.size()));
+    if (call != calls_.end()) call->second.queue.RemoveStoredKey(key);
+  }
+}
+
+void OutboxShard::RequestSend(const CallId& call_id) {
+  if (!context_.sender) return;
+  calls_.at(call_id).is_sending = true;
+  context_.sender->WaitForCapacity(guard_.Bind([this, call_id] { SendBatch(call_id); }));
+}
+
+void OutboxShard::SendBatch(const CallId& call_id) {
+  Call& call = calls_.at(call_id);
+  if (is_loading_ || call.queue.GetEntries().empty()) {
+    call.is_sending = false;
+    return;
+  }
+  Result<EventQueue::Batch> batch = call.queue.CreateBatch(WebhookSender::kMaxBatchSize);
+  if (!batch) {
+    spdlog::error("event=webhook_entry_unreadable call_id={} error={:?}", call_id, batch.GetError().message);
+    return FinishBatch(call_id, {}, batch.GetError());
+  }
+  const std::vector<std::string> events = std::move(batch->events);
+  // The keys are deleted even if another node serves the shard by then.
+  context_.sender->SendEvents(
+      events, [&deleter = context_.deleter, batch = *std::move(batch),
+               finish = guard_.Bind(std::bind_front(&OutboxShard::FinishBatch, this, call_id))](
+                  const Status& status) mutable {
+        if (status) deleter.AddKeys(std::move(batch.stored_keys));
+        finish(batch, status);
+      });
+}
+
+void OutboxShard::FinishBatch(const CallId& call_id, const EventQueue::Batch& batch, const Status& status) {
+  Call& call = calls_.at(call_id);
+  call.is_sending = false;
+  call.change_time = scheduler_.GetNow();
+  call.retry_delay = status ? TimeDelta() : std::clamp(2 * call.retry_delay, kMinRetryDelay, kMaxRetryDelay);
+  if (status) call.queue.AcknowledgeBatch(batch);
+  // The jitter keeps the calls from retrying together.
+  call.send_timer.StartAfter(status ? TimeDelta() : AddJitter(call.retry_delay, scheduler_));
+}
+
+void OutboxShard::StartLoading() {
+  if (!std::exchange(is_loading_, true)) tasks_.AddTask(LoadPages());
+}
+
+Task<bool> OutboxShard::LoadPages() {
+  const auto is_unread = [](const auto& entry) { return entry.second->entry_count == 0; };
+  for (TimeDelta delay{}; delay == 0s || std::ranges::any_of(pages_, is_unread); delay = kMinRetryDelay) {
+    co_await SleepFor(scheduler_, delay);
+    for (auto next = pages_.begin(); (next = std::find_if(next, pages_.end(), is_unread)) != pages_.end();) {
+      const std::shared_ptr<OutboxPage> page = next->second;
+      const Result<ArchivePage> content = co_await ReadPage(context_.recording, page->id);
+      next = pages_.upper_bound(page->id);
+      if (page->is_removed) continue;
+      if (content) {
+        page->entry_count = std::max<size_t>(content->size(), 1);
+        for (const auto& [key, value] : *content) AddEntry(key, value, page);
+      } else if (scheduler_.GetWallTime() - GetCreationTime(page->id) >= kMaxEventAge ||
+                 content.GetError().code == ErrorCode::kDataCorrupted) {
+        // No entry needs it, so it is deleted.
+        page->entry_count = 1;
+        context_.recording.counters.GetCounter("webhook_events_lost") += page->event_count;
+        spdlog::error("event=webhook_page_lost page_id={} event_count={} error={:?}", page->id,
+                      page->event_count, content.GetError().message);
+      }
+    }
+  }
+  is_loading_ = false;
+  for (auto& [call_id, call] : calls_) {
+    call.queue.RemoveEntriesOfRemovedPages();
+    if (!call.is_sending && !call.send_timer.IsRunning()) call.send_timer.StartAfter({});
+  }
+  co_return true;
+}
+
+void OutboxShard::StartMaintenance() {
+  is_maintaining_ = true;
+  tasks_.AddTask(MaintainStorage(), [this](const Result<bool>& has_changed) {
+    is_maintaining_ = false;
+    if (!has_changed) context_.recording.counters.Increment("webhook_storage_failures");
+    if (!calls_.empty() || !pages_.empty())
+      maintenance_timer_.StartAfter(has_changed && *has_changed ? TimeDelta() : kMaintenanceInterval);
+  });
+}
+
+Task<Result<bool>> OutboxShard::MaintainStorage() {
+  std::erase_if(calls_, [this](const auto& entry) {
+    const Call& call = entry.second;
+    return call.queue.GetEntries().empty() && !call.is_sending && !is_loading_ && context_.deleter.IsIdle() &&
+           scheduler_.GetNow() - call.change_time >= kQueueRetention;
+  });
+  const Result<bool> has_losses = co_await CommitLosses();
+  // At etcd's quota a loss cannot be written, and a delivered page can still be deleted.
+  const Result<bool> has_rewritten = co_await RewritePages();
+  co_return has_losses&& has_rewritten ? Result<bool>(*has_losses || *has_rewritten)
+                                       : (has_losses ? has_rewritten : has_losses);
+}
+
+Task<Result<bool>> OutboxShard::CommitLosses() {
+  if (is_loading_) co_return false;
+  const WallTime now = scheduler_.GetWallTime();
+  const uint64_t capacity = context_.event_count >= kMaxEventsPerNode ? kMinEventsPerCall : kMaxEventsPerCall;
+  MetadataTransaction transaction;
+  transaction.conditions = {MakeRegisteredCondition(context_.recording.membership.GetSelf().identity)};
+  uint64_t dropped_event_count = 0;
+  for (auto& [call_id, call] : calls_) {
+    const auto& entries = call.queue.GetEntries();
+    if (entries.empty() || transaction.writes.size() == kMaxChangeCount) continue;
+    // An `events.lost` does not shorten the time of the events that follow it.
+    const bool starts_with_loss = entries.begin()->second.lost_count > 0;
+    const auto oldest = std::next(entries.begin(), starts_with_loss && entries.size() > 1 ? 1 : 0);
+    const bool has_expired = now - oldest->second.time >= kMaxEventAge;
+    std::optional<EventQueue::Loss> loss;
+    if (has_expired && starts_with_loss && entries.size() == 1) {
+      if (context_.call_count > kMaxRetainedCallCount) context_.deleter.AddKeys(call.queue.DiscardEntries());
+    } else if (has_expired) {
+      loss = call.queue.CreateTotalLoss(now);
+    } else if (call.queue.GetEventCount() > capacity) {
+      loss = call.queue.CreateOverflowLoss(capacity, now);
+    }
+    if (!loss) continue;
+    spdlog::error("event=webhook_events_dropped call_id={} event_count={}", call_id,
+                  loss->dropped_event_count);
+    transaction.writes.push_back(std::move(loss->write));
+    dropped_event_count += loss->dropped_event_count;
+  }
+  if (transaction.writes.empty()) co_return false;
+  const Result<Revision> revision = co_await CommitTransaction(context_.recording, transaction);
+  if (revision) context_.recording.counters.GetCounter("webhook_events_lost") += dropped_event_count;
+  co_return co_await WaitForWatch(revision);
+}
+
+// One new page takes the unpaged entries, and what is left of the pages that it replaces.
+Task<Result<bool>> OutboxShard::RewritePages() {
+  const Timestamp now = scheduler_.GetNow();
+  std::set<RecordingId> replaced_ids;
+  bool copies_page = false;
+  for (const auto& [page_id, page] : pages_) {
+    const size_t needed_count = CountNeededEntries(page);
+    if (is_loading_ || needed_count == page->entry_count || replaced_ids.size() == kMaxChangeCount) continue;
+    page->obsolescence_time = page->obsolescence_time.value_or(now);
+    if (needed_count == 0 ||
+        (now - *page->obsolescence_time >= kRewriteDelay && !std::exchange(copies_page, true)))
+      replaced_ids.insert(page_id);
+  }
+  size_t unpaged_size = 0;
+  for (const auto& [call_id, call] : calls_) unpaged_size += call.queue.GetUnpagedSize();
+  const bool spills = unpaged_size >= kMaxUnpagedSize && !copies_page;
+  if (replaced_ids.empty() && !spills) co_return false;
+
+  ArchivePage content;
+  size_t size = 0;
+  uint64_t event_count = 0;
+  for (const auto& [call_id, call] : calls_) {
+    if (!copies_page && (!spills || call.queue.GetUnpagedSize() == 0)) continue;
+    for (const auto& [key, entry] : call.queue.GetEntries()) {
+      if (entry.page ? !replaced_ids.contains(entry.page->id) : !spills || size >= kMaxPageSize) continue;
+      content.emplace(key, entry.value);
+      size += key.size() + entry.value.size();
+      event_count += entry.event_count;
+    }
+  }
+  const Result<Revision> revision = co_await ExchangePages(context_.recording, page_prefix_, replaced_ids,
+                                                           content, std::to_string(event_count));
+  if (revision && !content.empty()) context_.recording.counters.Increment("webhook_pages_written");
+  co_return co_await WaitForWatch(revision);
+}
+
+// A decision from an earlier state would repeat the change.
+Task<Result<bool>> OutboxShard::WaitForWatch(Result<Revision> revision) {
+  if (!revision) co_return revision.GetError();
+  const Timestamp deadline = scheduler_.GetNow() + kWatchTimeout;
+  while ((revision_ < *revision || is_loading_) && scheduler_.GetNow() < deadline)
+    co_await SleepFor(scheduler_, kWatchPollInterval);
+  co_return true;
+}
+
+}  // namespace ronde

@@ -1,0 +1,84 @@
+#pragma once
+
+#include "gateway/webhook/event_queue.h"
+#include "gateway/webhook/key_deleter.h"
+#include "gateway/webhook/webhook_sender.h"
+#include "recording/catalog/recording_context.h"
+
+namespace ronde {
+
+// What the shards of one node share. It outlives them.
+struct OutboxContext {
+  RecordingContext& recording;
+  KeyDeleter deleter;
+  // Without it, the events only wait.
+  std::optional<WebhookSender> sender;
+  // Of all shards, as of about a second ago.
+  uint64_t event_count = 0;
+  size_t call_count = 0;
+};
+
+// Delivers the events of the calls whose outbox keys start with one prefix:
+//
+//   <prefix><call_id>/<sequence>   OutboxEntry
+//   <prefix><call_id>/<sequence>+  OutboxEntry that replaces dropped entries by an `events.lost`
+//   <prefix>~<page_id>             the number of events in an archive page, which holds such keys and values
+//
+// Its memory only mirrors those keys and pages. It sends each call's events from the first one on, and
+// deletes only what the receiver has acknowledged, or what a page or an `events.lost` has replaced. So a
+// second node that serves the shard at the same time, or a successor, can only repeat events.
+class OutboxShard {
+ public:
+  OutboxShard(OutboxContext& context, std::string prefix);
+
+  // Ignores the keys of other shards.
+  void ApplyChanges(const MetadataChanges& changes);
+  uint64_t CountEvents() const;
+  size_t GetCallCount() const { return calls_.size(); }
+
+ private:
+  struct Call {
+    Call(OutboxShard& shard, const CallId& call_id);
+
+    EventQueue queue;
+    // It waits for the sender's capacity, or for a response.
+    bool is_sending = false;
+    TimeDelta retry_delay{};
+    Timestamp change_time;
+    Timer send_timer;
+  };
+
+  void AddEntry(const std::string& key, const std::string& value, const std::shared_ptr<OutboxPage>& page);
+  void RemoveKey(const std::string& key);
+  std::vector<std::string> ListStoredKeys() const;
+
+  void RequestSend(const CallId& call_id);
+  void SendBatch(const CallId& call_id);
+  void FinishBatch(const CallId& call_id, const EventQueue::Batch& batch, const Status& status);
+
+  void StartLoading();
+  Task<bool> LoadPages();
+
+  void StartMaintenance();
+  // Each returns whether it has committed a change.
+  Task<Result<bool>> MaintainStorage();
+  Task<Result<bool>> CommitLosses();
+  Task<Result<bool>> RewritePages();
+  Task<Result<bool>> WaitForWatch(Result<Revision> revision);
+
+  OutboxContext& context_;
+  Scheduler& scheduler_;
+  const std::string prefix_;
+  const std::string page_prefix_;
+  std::map<CallId, Call> calls_;
+  std::map<RecordingId, std::shared_ptr<OutboxPage>> pages_;
+  // No event is sent meanwhile, because an unread page can have earlier ones of any call.
+  bool is_loading_ = false;
+  bool is_maintaining_ = false;
+  Revision revision_ = 0;
+  Timer maintenance_timer_;
+  TaskSet tasks_;
+  CallbackGuard guard_;
+};
+
+}  // namespace ronde

@@ -1,0 +1,1 @@
+ronde_add_module(migration DEPENDS ronde_webhook)
