@@ -68,7 +68,7 @@ std::vector<CallCommand> CallCoordinator::ListDueCommands(const CallRecord& reco
   presence_.ListDueCommands(record, commands);
   for (CallCommand& command : commands) {
     if (auto* resume = std::get_if<ResumeSession>(&command.action))
-      resume->absence = meeting_.FindAbsenceForJoin(record);
+      resume->absence = meeting_.FindAbsenceForJoin(record, /*identity=*/{});
   }
   if (commands.empty()) meeting_.ListTimeouts(record, commands);
   return commands;
@@ -105,6 +105,11 @@ void CallCoordinator::CheckSequence(uint64_t sequence) {
 void CallCoordinator::AdoptRecording(const CallState& state) {
   if (FindRecord() == nullptr && state.recording_id)
     monitor_.SetRecording(state.recording_id, state.recording_fault);
+  const auto composite = std::ranges::find(state.renditions, kMainComposite, &RenditionStatus::key);
+  if (state.recording_id && state.recording_id == monitor_.GetRecordingId() &&
+      (state.recording_fault == SaveFault::kNoEncoder ||
+       (composite != state.renditions.end() && !composite->location)))
+    monitor_.AddRefusal(context_.scheduler.GetWallTime());
 }
 
 bool CallCoordinator::IsRecorded() const {
@@ -119,7 +124,7 @@ void CallCoordinator::HandleJoin(const JoinCallRequest& request, const Callback<
   HandleDepartures(request.departures, [](const Status&) {});
   const auto create_command =
       [this, join = JoinCall{request.participant, request.has_media}](const CallRecord& record) mutable {
-        join.absence = meeting_.FindAbsenceForJoin(record);
+        join.absence = meeting_.FindAbsenceForJoin(record, join.participant.identity);
         return CallCommand{join};
       };
   store_.AddRequest(
@@ -134,20 +139,17 @@ void CallCoordinator::HandleJoin(const JoinCallRequest& request, const Callback<
 void CallCoordinator::HandleDepartures(std::span<const Departure> departures,
                                        const Callback<std::monostate>& callback) {
   request_time_ = context_.scheduler.GetNow();
-  std::vector<LeaveCall> leaves;
+  const Timestamp deadline = request_time_ + LeaveCallRequest::kCommitTimeout;
   for (const Departure& departure : departures) {
-    if (const std::optional<LeaveCall> leave = presence_.HandleDeparture(departure)) leaves.push_back(*leave);
+    if (const std::optional<LeaveCall> leave = presence_.HandleDeparture(FindRecord(), departure))
+      store_.AddRequest(
+          {[leave](const CallRecord&) { return CallCommand{*leave}; }, deadline, [](const auto&) {}});
   }
-  if (leaves.empty()) return callback(kOk);
-  // The requests have one deadline, and are committed in order.
-  for (const LeaveCall& leave : leaves) {
-    store_.AddRequest(
-        {[leave](const CallRecord&) { return CallCommand{leave}; },
-         request_time_ + LeaveCallRequest::kCommitTimeout,
-         [callback = &leave == &leaves.back() ? callback : nullptr](const Result<CommandResult>& result) {
-           if (callback) callback(result ? kOk : Status(result.GetError()));
-         }});
-  }
+  if (departures.empty()) return callback(kOk);
+  store_.AddRequest({[](const CallRecord&) { return CallCommand{Barrier()}; }, deadline,
+                     [callback](const Result<CommandResult>& result) {
+                       callback(result ? kOk : Status(result.GetError()));
+                     }});
 }
 
 void CallCoordinator::HandleCommand(const CommandRequest& request, std::optional<ParticipantId> requester,

@@ -120,14 +120,15 @@ class ControllerServiceTest : public testing::Test {
   size_t controller_index_ = 0;
 };
 
-TEST_F(ControllerServiceTest, RefusesARemovedSessionThatItsEdgeDoesNotEvict) {
+TEST_F(ControllerServiceTest, DoesNotListARemovedSessionThatItsEdgeDoesNotEvict) {
   GetNode(1).AddParticipant(1);
   world_.RunFor(500ms);
   ASSERT_TRUE(GetNode(1).link.IsTracked());
   GetNode(2).Execute(ChangeSettings{SettingsAction::kRemove, "1", 1h});
   GetNode(2).Execute(ChangeSettings{SettingsAction::kReadmit, "1", 1h});
   world_.RunFor(3s);
-  EXPECT_FALSE(GetNode(1).link.IsTracked());
+  EXPECT_THAT(GetNode(1).link.GetState().publishers, testing::IsEmpty());
+  EXPECT_THAT(GetNode(0).controllers.ListActiveCalls("", 1), testing::IsEmpty());
 }
 
 TEST_F(ControllerServiceTest, SharesOneCompositeBetweenEdgesAndRecordingUntilNobodyNeedsIt) {

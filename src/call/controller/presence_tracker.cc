@@ -66,11 +66,18 @@ bool PresenceTracker::HandleConnection(const CallRecord& record, const Participa
   return !entry.presence.loss_time;
 }
 
-std::optional<LeaveCall> PresenceTracker::HandleDeparture(const Departure& departure) {
+std::optional<LeaveCall> PresenceTracker::HandleDeparture(const CallRecord* record,
+                                                          const Departure& departure) {
   const auto entry = entries_.find(departure.participant_id);
   if (entry != entries_.end() && entry->second.generation > departure.generation) return std::nullopt;
+  if (departure.type == Departure::Type::kLoss) {
+    const Timestamp time = context_.scheduler.GetNow() - departure.age;
+    if (record == nullptr || entry != entries_.end())
+      entries_[departure.participant_id] = {std::nullopt, departure.generation, time, {time}};
+    return std::nullopt;
+  }
   const LeaveCall leave{departure.participant_id, context_.scheduler.GetWallTime() - departure.age,
-                        departure.is_unadmitted};
+                        departure.type == Departure::Type::kUnadmitted, departure.uncertainty};
   return leaves_[departure.participant_id] = leave;
 }
 

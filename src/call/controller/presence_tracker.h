@@ -30,8 +30,9 @@ class PresenceTracker {
   // connection, and alive.
   bool HandleConnection(const CallRecord& record, const Participant& participant,
                         std::optional<TimeDelta> loss_age);
-  // Returns nothing for a connection that was superseded, which no longer speaks for its participant.
-  std::optional<LeaveCall> HandleDeparture(const Departure& departure);
+  // Returns the leave, unless it is a loss, or the connection was superseded and no longer speaks for its
+  // participant. `record` is null until it is read.
+  std::optional<LeaveCall> HandleDeparture(const CallRecord* record, const Departure& departure);
   // Call a few times per second.
   void RunMaintenance(const CallRecord& record);
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "call/protocol/pin_identity.h"
+
 namespace ronde {
 namespace {
 
@@ -9,6 +11,11 @@ namespace {
 constexpr TimeDelta kMaxClockError = 1s;
 // After a takeover, the last saved frame can be this much older than the meeting's last participant.
 constexpr TimeDelta kActivityTolerance = 1s;
+
+bool IsSameCaller(const std::string& first_identity, const std::string& second_identity) {
+  const std::optional<uint32_t> caller_hash = ReadCallerHash(first_identity);
+  return first_identity == second_identity || (caller_hash && caller_hash == ReadCallerHash(second_identity));
+}
 
 }  // namespace
 
@@ -42,6 +49,12 @@ void RecordedMeeting::HandleConnectedSession(const CallRecord& record, const Ses
 // Only the saved segments can tell a new participant who follows a failover at once from one who follows an
 // outage of any length.
 void RecordedMeeting::RunMaintenance(const CallRecord& record) {
+  // The edges have reported what became of each session.
+  if (takeover_ && !record.head.recording->exclusion &&
+      std::ranges::none_of(record.GetSessions(), [this](const auto& entry) {
+        return presence_.GetPresence(entry.first).is_inherited;
+      }))
+    takeover_.reset();
   if (!takeover_ || takeover_->is_activity_read || !record.head.recording->exclusion ||
       tasks_.GetTaskCount() > 0)
     return;
@@ -61,7 +74,8 @@ bool RecordedMeeting::HasContinued(const RecordingIntent& recording) const {
   if (connection_sequence_ >= recording.sequence) return true;
   if (!takeover_ || takeover_->recording_id != recording.id || !recording.exclusion) return false;
   const TimeDelta delay = recording.exclusion->join_time - takeover_->activity_time;
-  return delay >= -kMaxClockError && delay <= kResumeGracePeriod + kActivityTolerance;
+  return delay >= -kMaxClockError &&
+         delay <= (recording.exclusion->is_rejoin ? kRejoinTimeout : kResumeGracePeriod) + kActivityTolerance;
 }
 
 bool RecordedMeeting::IsRecorded(const CallRecord& record) const {
@@ -96,6 +110,7 @@ std::optional<Absence> RecordedMeeting::FindAbsence(const CallRecord& record) co
   if (!recording || !recording->IsBound() || HasContinued(*recording)) return std::nullopt;
   if (recording->absence) return recording->absence;
   const WallTime now = context_.scheduler.GetWallTime();
+  const WallTime start_time = GetCreationTime(recording->id);
   std::optional<WallTime> loss_time;
   WallTime max_join_time;
   for (const auto& [participant_id, session] : record.GetSessions()) {
@@ -103,6 +118,8 @@ std::optional<Absence> RecordedMeeting::FindAbsence(const CallRecord& record) co
     const PresenceTracker::Presence presence = presence_.GetPresence(participant_id);
     if (!presence.loss_time) return std::nullopt;
     const WallTime time = presence_.ToWallTime(*presence.loss_time);
+    // It belongs to an earlier meeting, unless the clock has stepped back since the start.
+    if (time + kResumeGracePeriod < start_time && start_time <= now) continue;
     loss_time = std::max(loss_time.value_or(time), time);
     const WallTime presence_time = !presence.is_inherited ? time
                                    : takeover_            ? takeover_->activity_time
@@ -110,13 +127,15 @@ std::optional<Absence> RecordedMeeting::FindAbsence(const CallRecord& record) co
     if (presence_time <= now + kMaxClockError)
       max_join_time = std::max(max_join_time, presence_time + kResumeGracePeriod);
   }
-  std::optional<WallTime> leave_time = recording->leave_time;
+  const std::optional<RecordedLeave>& leave = recording->last_leave;
+  std::optional<WallTime> leave_time = leave ? std::optional(leave->time) : std::nullopt;
   if (!loss_time) leave_time = std::min(leave_time.value_or(record.head.presence_time), now);
   if (leave_time > now + kMaxClockError) leave_time.reset();
   Absence absence{std::max(loss_time, leave_time).value(), max_join_time};
   if (leave_time) {
     absence.stop_deadline = *leave_time + kRejoinTimeout;
-    absence.max_join_time = std::max(max_join_time, absence.stop_deadline);
+    absence.max_join_time =
+        std::max(max_join_time, absence.stop_deadline - (leave ? leave->time - leave->certain_time : 0s));
   }
   if (loss_time && *loss_time + kResumeTimeout > absence.stop_deadline) {
     absence.stop_deadline = *loss_time + kResumeTimeout;
@@ -135,10 +154,21 @@ RecordedMeeting::Deadlines RecordedMeeting::GetDeadlines(const RecordingIntent& 
           empty_time + (absence.stop_deadline - absence.empty_time)};
 }
 
-std::optional<Absence> RecordedMeeting::FindAbsenceForJoin(const CallRecord& record) const {
+std::optional<Absence> RecordedMeeting::FindAbsenceForJoin(const CallRecord& record,
+                                                           const std::string& identity) const {
   const std::optional<Absence> absence = FindAbsence(record);
   if (!absence || record.head.recording->exclusion) return absence;
-  return context_.scheduler.GetNow() > GetDeadlines(*record.head.recording, *absence).max_join_time
+  const RecordingIntent& recording = *record.head.recording;
+  // A participant's own return is less doubtful than another's arrival, so it has the latest time at which
+  // its earlier session can have left.
+  TimeDelta extension{};
+  if (const SessionRecord* predecessor = record.FindSession(identity);
+      predecessor != nullptr && recording.Includes(*predecessor)) {
+    extension = kRejoinTimeout - kResumeGracePeriod;
+  } else if (recording.last_leave && IsSameCaller(recording.last_leave->identity, identity)) {
+    extension = recording.last_leave->time - recording.last_leave->certain_time;
+  }
+  return context_.scheduler.GetNow() - extension > GetDeadlines(recording, *absence).max_join_time
              ? absence
              : std::nullopt;
 }

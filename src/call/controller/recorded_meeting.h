@@ -26,8 +26,8 @@ class RecordedMeeting {
   bool IsPresenceKnown(const CallRecord& record) const;
   // Whether a session is connected, or within its grace period.
   bool HasParticipants(const CallRecord& record) const;
-  // Returns the meeting's absence, unless a join would continue the meeting.
-  std::optional<Absence> FindAbsenceForJoin(const CallRecord& record) const;
+  // Returns the meeting's absence, unless a join of `identity` would continue the meeting.
+  std::optional<Absence> FindAbsenceForJoin(const CallRecord& record, const std::string& identity) const;
   // Likewise, unless a participant may still be reconnecting.
   std::optional<Absence> FindSettledAbsence(const CallRecord& record) const;
 

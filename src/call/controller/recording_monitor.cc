@@ -41,12 +41,15 @@ void RecordingMonitor::SetCompositeRefused(bool is_refused) {
   is_refused &= recording_.id && observation_.is_recorded;
   if (recording_.refusal_start_time.has_value() == is_refused) return;
   const Timestamp now = context_.scheduler.GetNow();
-  const WallTime wall_time = context_.scheduler.GetWallTime();
-  WallTime start_time = wall_time - (now - recording_.refusal_start_time.value_or(now));
+  const TimeDelta duration = now - recording_.refusal_start_time.value_or(now);
+  recording_.refusal_start_time = is_refused ? std::optional(now) : std::nullopt;
+  AddRefusal(context_.scheduler.GetWallTime() - duration);
+}
+
+void RecordingMonitor::AddRefusal(WallTime start_time) {
   if (recording_.uncommitted_refusal)
     start_time = std::min(start_time, recording_.uncommitted_refusal->start_time);
-  recording_.uncommitted_refusal = {start_time, wall_time};
-  recording_.refusal_start_time = is_refused ? std::optional(now) : std::nullopt;
+  recording_.uncommitted_refusal = {start_time, context_.scheduler.GetWallTime()};
   on_changed_();
 }
 

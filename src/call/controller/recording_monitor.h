@@ -26,6 +26,8 @@ class RecordingMonitor {
   void SetRecording(const std::optional<RecordingId>& recording_id, std::optional<SaveFault> fault);
   void SetObservation(Observation observation);
   void SetCompositeRefused(bool is_refused);
+  // The composite has been refused from `start_time` until now.
+  void AddRefusal(WallTime start_time);
   void HandleWriterStatus(NodeIdentity writer, const WriterStatus& status);
   // Call a few times per second.
   void RunMaintenance();

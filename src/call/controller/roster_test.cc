@@ -127,10 +127,11 @@ TEST(RosterTest, ListsRejoinedIdentityOnce) {
 
 TEST(RosterTest, KeepsLaterJoinOfIdentityWhenEarlierOneIsReportedLast) {
   Roster roster;
-  const Participant abandoned = CreateParticipant(1, kFirstEdge);
+  Participant abandoned = CreateParticipant(1, kFirstEdge);
+  abandoned.session_number = 1;
   Participant rejoined = CreateParticipant(2, kSecondEdge);
   rejoined.identity = abandoned.identity;
-  rejoined.join_time = abandoned.join_time + 1s;
+  rejoined.session_number = 2;
   roster.ApplyReport(kSecondEdge, std::vector{rejoined}, kNow);
   EXPECT_THAT(roster.ApplyReport(kFirstEdge, std::vector{abandoned}, kNow),
               ElementsAre(Pair(ParticipantId{1}, 1)));

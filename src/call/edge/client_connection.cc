@@ -95,7 +95,7 @@ void ClientConnection::RefreshResumeInfo(bool has_membership_changed) {
 }
 
 Status ClientConnection::Join(const JoinRequest& join) {
-  if (session_ || is_placing_)
+  if (session_ || is_joining_)
     return Error{ErrorCode::kConflict, "this connection has already joined a call"};
   const EdgeContext& context = host_.context;
   if (!context.membership.HasLease())
@@ -108,7 +108,7 @@ Status ClientConnection::Join(const JoinRequest& join) {
       return Error{ErrorCode::kUnavailable, "this node is draining or cannot reach etcd: try another node"};
     return AdmitLoad(join);
   }
-  is_placing_ = true;
+  is_joining_ = true;
   RequestPlacement(context.messenger, context.membership,
                    {admission_.call_id, context.placement, context.membership.GetSelf().identity.id}, guard_,
                    [this, join](const NodeRecord& node) { HandlePlacement(join, node); });
@@ -117,7 +117,7 @@ Status ClientConnection::Join(const JoinRequest& join) {
 
 void ClientConnection::HandlePlacement(JoinRequest join, const NodeRecord& node) {
   if (IsClosing()) return;
-  is_placing_ = false;
+  is_joining_ = false;
   if (node.identity != host_.context.membership.GetSelf().identity) {
     host_.context.counters.Increment("edge_redirects");
     observer_->HandleRedirect(GetSignallingUrl(node));
@@ -138,7 +138,7 @@ Status ClientConnection::AdmitLoad(const JoinRequest& join) {
     priority = ClientPriority::kJoin;
   } else if (!is_call_running_ && !overload.HasRoomFor(priority) &&
              overload.HasRoomFor(ClientPriority::kJoin)) {
-    is_placing_ = true;
+    is_joining_ = true;
     RequestCallEdges(host_.context.messenger, host_.context.membership, admission_.call_id, guard_,
                      [this, join](const CallEdges& edges) {
                        is_call_running_ = !edges.empty();
@@ -162,13 +162,13 @@ Status ClientConnection::PrepareSession(const JoinRequest& join) {
     offer.track_indexes.push_back(*track_index);
   }
   if (join.resume) return StartSession(join, std::move(offer));
-  is_placing_ = true;
+  is_joining_ = true;
   EdgeCall& call = host_.get_call(admission_.call_id);
   pending_join_ = call.CommitJoin(admission_.participant,
                                   std::ranges::any_of(join.sources, &SourceDeclaration::is_enabled),
                                   join.has_signalling_connection ? kCommitTimeout : kHttpCommitTimeout,
                                   [this, join, offer = std::move(offer)](const Result<JoinOutcome>& outcome) {
-                                    is_placing_ = false;
+                                    is_joining_ = false;
                                     if (!outcome) return CloseWithError(outcome.GetError());
                                     if (outcome->eviction) return Evict(*outcome->eviction);
                                     admission_.participant.session_number = outcome->session_number;

@@ -33,6 +33,8 @@ class ClientConnection {
   Status Join(const JoinRequest& join);
   // `callback` does not run after the connection has closed.
   void FetchPreview(const std::string& token, std::function<void(const Result<CallPreview>&)> callback);
+  // Whether `Join` waits for its placement or its commit.
+  bool IsJoining() const { return is_joining_; }
   // These are null until the client has joined.
   ParticipantSession* FindSession() { return session_.get(); }
   const Admission* FindAdmission() const { return session_ ? &admission_ : nullptr; }
@@ -80,7 +82,7 @@ class ClientConnection {
 
   const Host& host_;
   Admission admission_;
-  bool is_placing_ = false;
+  bool is_joining_ = false;
   // Known once the controller has been asked.
   std::optional<bool> is_call_running_;
   Timestamp join_time_;

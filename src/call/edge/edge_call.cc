@@ -173,7 +173,8 @@ void EdgeCall::RemoveMember(const Participant& participant, bool has_left,
   local->loss_time = is_lost ? std::optional(now - age) : std::nullopt;
   if (!is_lost) controller_link_.ScheduleReport();
   if (has_left && !local->is_superseded && local->participant.session_number != 0)
-    session_link_.CommitLeave(local->participant, age);
+    session_link_.CommitDeparture(local->participant, Departure::Type::kLeave, leave_age ? age : 0s,
+                                  leave_age ? 0s : age);
 }
 
 std::optional<DepartureReason> EdgeCall::FindEviction(const Participant& participant) const {
@@ -237,6 +238,7 @@ void EdgeCall::HandleAcknowledgement() {
 }
 
 void EdgeCall::SampleQuality() {
+  pause_detector_.RecordActivity(context_.scheduler.GetNow());
   if (context_.scheduler.GetNow() < next_sample_time_) return;
   next_sample_time_ = context_.scheduler.GetNow() + kQualitySampleInterval;
   for (const auto& [participant_id, local] : participants_) {
@@ -336,7 +338,13 @@ void EdgeCall::DeliverData(const DataMessage& message) {
 void EdgeCall::FillReport(EdgeReport& report) {
   pause_detector_.RecordActivity(report.send_time);
   std::erase_if(participants_, [&](const auto& entry) {
-    return entry.second.member == nullptr && entry.second.expiry_time <= report.send_time;
+    const LocalParticipant& local = entry.second;
+    if (local.member != nullptr || local.expiry_time > report.send_time) return false;
+    // A successor of the controller could otherwise only guess the time.
+    if (local.loss_time && !local.is_superseded && !local.participant.is_unconfirmed)
+      session_link_.CommitDeparture(local.participant, Departure::Type::kLoss,
+                                    report.send_time - *local.loss_time);
+    return true;
   });
   for (const auto& [participant_id, local] : participants_) {
     if (local.is_handover_pending) {

@@ -172,7 +172,8 @@ class EdgeCall {
   SessionLink session_link_{call_id_, context_.scheduler, context_.messenger, context_.membership};
   DataSequence data_sequence_{context_, call_id_, controller_link_.GetController(),
                               std::bind_front(&EdgeCall::DeliverData, this)};
-  PauseDetector pause_detector_;
+  // Three intervals of `SampleQuality`.
+  PauseDetector pause_detector_{1500ms};
   Timestamp acknowledgement_time_ = Timestamp::min();
   CallAudio audio_;
   std::vector<VideoSource> sources_;

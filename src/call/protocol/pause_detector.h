@@ -7,13 +7,15 @@
 
 namespace ronde {
 
-// Detects a pause of this process that exceeds `kResumeGracePeriod`. The input that the sockets have buffered
+// Detects a pause of this process that exceeds `min_duration`. The input that the sockets have buffered
 // meanwhile can date from any time of the pause, so it does not show who is in a call now.
 class PauseDetector {
  public:
-  // A running process must call it more often than every `kResumeGracePeriod`.
+  explicit PauseDetector(TimeDelta min_duration = kResumeGracePeriod) : min_duration_(min_duration) {}
+
+  // A running process must call it more often than every `min_duration`.
   void RecordActivity(Timestamp now) {
-    if (activity_time_ && now - *activity_time_ > kResumeGracePeriod) {
+    if (activity_time_ && now - *activity_time_ > min_duration_) {
       pause_start_time_ = *activity_time_ + 1us;
       catch_up_end_time_ = now + StaleInputFilter::kCatchUpTime;
     }
@@ -27,6 +29,7 @@ class PauseDetector {
   }
 
  private:
+  const TimeDelta min_duration_;
   std::optional<Timestamp> activity_time_;
   Timestamp pause_start_time_;
   Timestamp catch_up_end_time_ = Timestamp::min();

@@ -73,13 +73,14 @@ void SessionLink::HandleJoinResponse(uint64_t join_number, const Result<JoinOutc
 
 void SessionLink::CancelJoin(uint64_t join_number) {
   if (const auto join = joins_.extract(join_number))
-    CommitLeave(join.mapped().request.participant, {}, /*is_unadmitted=*/true);
+    CommitDeparture(join.mapped().request.participant, Departure::Type::kUnadmitted);
 }
 
-void SessionLink::CommitLeave(const Participant& participant, TimeDelta age, bool is_unadmitted) {
+void SessionLink::CommitDeparture(const Participant& participant, Departure::Type type, TimeDelta age,
+                                  TimeDelta uncertainty) {
   // Refused joins, which are rarely committed, must not displace the leaves of an outage.
-  if (leaves_.size() >= (is_unadmitted ? kMaxLeaveCount / 5 : kMaxLeaveCount)) return;
-  leaves_.push_back({{participant.id, participant.generation, {}, is_unadmitted},
+  if (leaves_.size() >= (type == Departure::Type::kUnadmitted ? kMaxLeaveCount / 5 : kMaxLeaveCount)) return;
+  leaves_.push_back({{participant.id, participant.generation, type, {}, uncertainty},
                      participant.identity,
                      scheduler_.GetNow() - age});
   if (!is_leave_in_flight_) leave_timer_.StartAfter({});

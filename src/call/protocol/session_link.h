@@ -23,8 +23,9 @@ class SessionLink {
   // committed, so it is followed by a leave.
   Registration CommitJoin(const Participant& participant, bool has_media, TimeDelta timeout,
                           JoinCallback callback);
-  // Repeats the leave until it is committed. `age` is the time since it happened.
-  void CommitLeave(const Participant& participant, TimeDelta age, bool is_unadmitted = false);
+  // Repeats the departure until a controller has committed what follows from it. See `Departure`.
+  void CommitDeparture(const Participant& participant, Departure::Type type, TimeDelta age = {},
+                       TimeDelta uncertainty = {});
   void HandleMembershipChange();
   bool IsIdle() const { return joins_.empty() && leaves_.empty(); }
 

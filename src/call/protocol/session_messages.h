@@ -7,16 +7,23 @@
 
 namespace ronde {
 
-// A connection that has ended and will not resume.
+// The end of a connection.
 struct Departure {
+  enum class Type : uint8_t {
+    kLeave,
+    kUnadmitted,  // See `LeaveCall::is_unadmitted`.
+    kLoss,        // It has not resumed here within the grace period, and still may.
+  };
+
   ParticipantId participant_id{};
   uint32_t generation = 0;
-  // From the leave until the request was sent.
+  Type type = Type::kLeave;
+  // From the end until the request was sent.
   TimeDelta age{};
-  // See `LeaveCall`.
-  bool is_unadmitted = false;
+  // It may have ended this much earlier, during a pause of its node.
+  TimeDelta uncertainty{};
 
-  RONDE_SERIALIZE(participant_id, generation, age, is_unadmitted)
+  RONDE_SERIALIZE(participant_id, generation, type, age, uncertainty)
 };
 
 struct JoinOutcome {

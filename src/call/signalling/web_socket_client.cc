@@ -21,7 +21,10 @@ class WebSocketClient final : public ClientObserver {
         {[this](std::string_view text) { HandleText(text); }, [this] { connection_.Close(); }});
   }
 
-  void HandleJoined(const JoinResponse& response) override { SendMessage(FormatJoined(response)); }
+  void HandleJoined(const JoinResponse& response) override {
+    SendMessage(FormatJoined(response));
+    if (!held_texts_.empty()) held_text_timer_.StartAfter({});
+  }
   void HandleResumeInfo(const ResumeInfo& resume) override { SendMessage(FormatResumeToken(resume)); }
   void HandleReconnectAdvice(std::string_view reason) override { SendMessage(FormatReconnect(reason)); }
   void HandleHandoverOffer(std::string_view url, std::string_view reason) override {
@@ -53,6 +56,8 @@ class WebSocketClient final : public ClientObserver {
  private:
   void SendMessage(std::string text) { web_socket_->SendMessage(std::move(text)); }
   void HandleText(std::string_view text);
+  void ProcessText(std::string_view text);
+  void ProcessHeldTexts();
   bool ConsumeRateLimit();
   Status DispatchMessage(const ClientMessage& message);
   Status SendPreview(const std::string& token);
@@ -67,6 +72,9 @@ class WebSocketClient final : public ClientObserver {
   Timestamp conforming_time_;
   bool has_message_ = false;
   bool is_preview_ = false;
+  // The messages that followed `join` before its answer. The rate limit bounds them.
+  std::vector<std::string> held_texts_;
+  Timer held_text_timer_{context_.scheduler, [this] { ProcessHeldTexts(); }};
 };
 
 bool WebSocketClient::ConsumeRateLimit() {
@@ -82,6 +90,17 @@ void WebSocketClient::HandleText(std::string_view text) {
         {ErrorCode::kResourceExhausted, fmt::format("more than {} messages per second, or {} in a burst",
                                                     1s / kMessageInterval, kMaxMessageBurst)});
   }
+  if (connection_.IsJoining() || !held_texts_.empty()) return void(held_texts_.emplace_back(text));
+  ProcessText(text);
+}
+
+void WebSocketClient::ProcessHeldTexts() {
+  for (const std::string& text : std::exchange(held_texts_, {})) {
+    if (!connection_.IsClosing()) ProcessText(text);
+  }
+}
+
+void WebSocketClient::ProcessText(std::string_view text) {
   const Result<ClientMessage> message = ParseClientMessage(text);
   const Status status = message ? DispatchMessage(*message) : message.GetError();
   if (status) return;

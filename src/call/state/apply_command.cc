@@ -8,6 +8,8 @@
 namespace ronde {
 namespace {
 
+Status Apply(Transition& /*transition*/, const Barrier& /*command*/) { return kOk; }
+
 Status Apply(Transition& transition, const ClaimCall& command) {
   CallHead& head = transition.head;
   const NodeIdentity predecessor = std::exchange(head.controller, command.controller);

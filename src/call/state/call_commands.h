@@ -9,6 +9,9 @@
 
 namespace ronde {
 
+// Has no effect. Its result shows that the commands before it are committed.
+struct Barrier {};
+
 // Precedes the commands of another controller. After a restore of the metadata store, it ends the meeting.
 struct ClaimCall {
   NodeIdentity controller;
@@ -37,6 +40,8 @@ struct LeaveCall {
   WallTime time;
   // Its client was refused, because its edge did not learn of the commit in time.
   bool is_unadmitted = false;
+  // The leave may have been this much earlier than `time`.
+  TimeDelta uncertainty{};
 };
 
 struct TimeOutSession {
@@ -113,9 +118,9 @@ struct ReportUpload {
 };
 
 struct CallCommand {
-  std::variant<ClaimCall, JoinCall, ResumeSession, LeaveCall, TimeOutSession, CloseMeeting, CloseEndedSession,
-               ChangeSettings, ExpireSettings, BeginRecording, EndRecording, MarkAbsence, ContinueRecording,
-               ReportMediaStart, ReportSaveFault, ReportMissingEncoder, ReportUpload>
+  std::variant<Barrier, ClaimCall, JoinCall, ResumeSession, LeaveCall, TimeOutSession, CloseMeeting,
+               CloseEndedSession, ChangeSettings, ExpireSettings, BeginRecording, EndRecording, MarkAbsence,
+               ContinueRecording, ReportMediaStart, ReportSaveFault, ReportMissingEncoder, ReportUpload>
       action;
   // If it is not zero, a repeat has no effect, and gets the first result.
   uint64_t id = 0;

@@ -17,7 +17,7 @@ inline constexpr TimeDelta kParticipantTimeout = 20s;
 // A meeting ends this long after its last participant has left, so that reloading a page does not end it.
 inline constexpr TimeDelta kEmptyMeetingTimeout = 5s;
 // Someone who joins this soon after the last leave continues the recording. After a lost connection,
-// `kResumeGracePeriod` applies instead.
+// that holds for the same identity, and `kResumeGracePeriod` for any other.
 inline constexpr TimeDelta kRejoinTimeout = 10s;
 // A recording waits this long for a lost participant. The SDK tries to resume for 120 s.
 inline constexpr TimeDelta kResumeTimeout = 125s;
@@ -72,9 +72,22 @@ struct Absence {
 struct Exclusion {
   uint64_t sequence = 0;
   WallTime join_time;
+  // It has replaced a session of that meeting.
+  bool is_rejoin = false;
 
   bool operator==(const Exclusion&) const = default;
-  RONDE_SERIALIZE(sequence, join_time)
+  RONDE_SERIALIZE(sequence, join_time, is_rejoin)
+};
+
+struct RecordedLeave {
+  WallTime time;
+  // Another identity continues the meeting until `kRejoinTimeout` after this time, at which the call
+  // certainly had a participant. It precedes `time` only after a pause of the participant's node.
+  WallTime certain_time;
+  std::string identity;
+
+  bool operator==(const RecordedLeave&) const = default;
+  RONDE_SERIALIZE(time, certain_time, identity)
 };
 
 // The call's active recording.
@@ -90,8 +103,8 @@ struct RecordingIntent {
   uint64_t entry_count = 0;
   // The record has its `video_start_time`.
   bool has_media = false;
-  // Of the meeting's last leave or eviction.
-  std::optional<WallTime> leave_time;
+  // The meeting's last leave or eviction.
+  std::optional<RecordedLeave> last_leave;
   std::optional<Absence> absence;
   std::optional<Exclusion> exclusion;
   std::optional<SaveFault> fault;
@@ -105,7 +118,7 @@ struct RecordingIntent {
            (!session.timeout || session.timeout->sequence > binding_sequence);
   }
   bool operator==(const RecordingIntent&) const = default;
-  RONDE_SERIALIZE(id, request_time, sequence, binding_sequence, entry_count, has_media, leave_time, absence,
+  RONDE_SERIALIZE(id, request_time, sequence, binding_sequence, entry_count, has_media, last_leave, absence,
                   exclusion, fault, refusal_time)
 };
 

@@ -41,7 +41,9 @@ void AddRecordedEntry(Transition& transition, const SessionRecord& session,
     BindRecording(transition, session.entry_sequence);
   } else if (absence) {
     std::ignore = Apply(transition, MarkAbsence{*absence});
-    recording->exclusion = {session.entry_sequence, transition.now};
+    const SessionRecord* predecessor = transition.record.FindSession(session.identity);
+    recording->exclusion = {session.entry_sequence, transition.now,
+                            predecessor != nullptr && recording->Includes(*predecessor)};
     return;
   } else {
     recording->absence.reset();
@@ -50,13 +52,30 @@ void AddRecordedEntry(Transition& transition, const SessionRecord& session,
   if (has_media) std::ignore = Apply(transition, ReportMediaStart{transition.now});
 }
 
-void AddRecordedExit(Transition& transition, const SessionRecord& session, WallTime time) {
+void AddRecordedLeave(Transition& transition, const SessionRecord& session, WallTime time,
+                      TimeDelta uncertainty) {
   std::optional<RecordingIntent>& recording = transition.head.recording;
   if (!recording || !recording->Includes(session)) return;
-  // The removal of a lost participant does not show that it was present.
-  if (recording->absence && time >= transition.now) time = recording->absence->empty_time;
-  recording->leave_time = std::max(time, std::min(recording->leave_time.value_or(time), transition.now));
+  RecordedLeave leave{time, time - uncertainty, session.identity};
+  // It had resumed while nothing could be committed, and so no composite could start.
+  if (recording->absence && leave.certain_time > recording->absence->empty_time + kResumeGracePeriod)
+    std::ignore = Apply(transition, ReportMissingEncoder{recording->absence->empty_time, time});
+  // A time in the future is from before a step of the clock.
+  if (const std::optional<RecordedLeave>& last = recording->last_leave;
+      last && last->time <= transition.now) {
+    const WallTime certain_time = std::max(leave.certain_time, last->certain_time);
+    if (last->time > leave.time) leave = *last;
+    leave.certain_time = certain_time;
+  }
+  recording->last_leave = leave;
   recording->absence.reset();
+}
+
+void AddRecordedEviction(Transition& transition, const SessionRecord& session) {
+  const std::optional<RecordingIntent>& recording = transition.head.recording;
+  // The removal of a lost participant does not show that it was present.
+  AddRecordedLeave(transition, session,
+                   recording && recording->absence ? recording->absence->empty_time : transition.now, {});
 }
 
 void RemoveRecordedEntry(Transition& transition, const SessionRecord& session) {

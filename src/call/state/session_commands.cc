@@ -54,7 +54,7 @@ void EndMeeting(Transition& transition, std::optional<DepartureReason> reason) {
 void CloseSession(Transition& transition, const SessionRecord& session, DepartureReason reason,
                   WallTime time) {
   if (!session.timeout) ReportDeparture(transition, session, reason, time);
-  if (reason != DepartureReason::kReplaced) AddRecordedExit(transition, session, time);
+  if (reason == DepartureReason::kRemoved) AddRecordedEviction(transition, session);
   transition.changes.sessions[session.id] = std::nullopt;
 }
 
@@ -115,6 +115,7 @@ Status Apply(Transition& transition, const LeaveCall& command) {
   const SessionRecord* session = transition.record.FindSession(command.participant_id);
   if (session == nullptr) return kOk;
   CloseSession(transition, *session, DepartureReason::kLeft, command.time);
+  AddRecordedLeave(transition, *session, command.time, command.uncertainty);
   if (command.is_unadmitted) RemoveRecordedEntry(transition, *session);
   return kOk;
 }

@@ -50,7 +50,9 @@ Status Apply(Transition& transition, const ReportUpload& command);
 // These do nothing without an active recording. With `absence`, the session does not continue its meeting.
 void AddRecordedEntry(Transition& transition, const SessionRecord& session,
                       const std::optional<Absence>& absence, bool has_media);
-void AddRecordedExit(Transition& transition, const SessionRecord& session, WallTime time);
+void AddRecordedLeave(Transition& transition, const SessionRecord& session, WallTime time,
+                      TimeDelta uncertainty);
+void AddRecordedEviction(Transition& transition, const SessionRecord& session);
 // Undoes `AddRecordedEntry` for a session whose client never was in the call.
 void RemoveRecordedEntry(Transition& transition, const SessionRecord& session);
 void StopActiveRecording(Transition& transition, StopReason reason, WallTime time);
