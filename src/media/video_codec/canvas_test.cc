@@ -124,8 +124,19 @@ TEST(LabelTest, DrawsMarkupAndLineBreaksAsText) {
 }
 
 TEST(LabelTest, DrawsOtherScriptsWithTheirOwnGlyphs) {
-  for (const auto& [first, second] :
-       {std::pair("Zoë", "Zoe"), {"Ирина", "Ариан"}, {"שרה", "הרש"}, {"ليلى", "سامي"}}) {
+  for (const auto& [first, second] : {std::pair("Zoë", "Zoe"),
+                                      {"Ирина", "Ариан"},
+                                      {"שרה", "הרש"},
+                                      {"ليلى", "سامي"},
+                                      {"कमल", "रतन"},
+                                      {"สมชาย", "กมลพร"},
+                                      {"কমল", "রতন"},
+                                      {"கமல", "ரதன"},
+                                      {"ሰላም", "አበበ"},
+                                      {"កមល", "រតន"},
+                                      {"王伟", "李娜"},
+                                      {"さくら", "ひなた"},
+                                      {"민준", "서연"}}) {
     EXPECT_FALSE(HaveSamePixels(RenderLabel(first, 24, 400, kBlack)->GetView(),
                                 RenderLabel(second, 24, 400, kBlack)->GetView()))
         << first;

@@ -67,7 +67,7 @@ void ReplaceMissingGlyphs(PangoLayout* layout) {
 LayoutPointer CreateLayout(std::string_view text, int height, int max_width) {
   static PangoContext* const context = CreateContext();
   LayoutPointer layout(pango_layout_new(context), g_object_unref);
-  PangoFontDescription* font = pango_font_description_from_string("Sans");
+  PangoFontDescription* font = pango_font_description_from_string("DejaVu Sans,Sans");
   pango_font_description_set_absolute_size(font, height * kFontSizePerHeight * PANGO_SCALE);
   pango_layout_set_font_description(layout.get(), font);
   pango_font_description_free(font);
