@@ -5,14 +5,15 @@
 
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
+#include <boost/asio/write.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http/read.hpp>
 #include <boost/beast/http/write.hpp>
 #include <boost/beast/websocket/rfc6455.hpp>
-#include <boost/json/serialize.hpp>
 #include <optional>
 
 #include "platform/connection_counter.h"
+#include "platform/http_semantics.h"
 #include "platform/network_thread.h"
 #include "platform/web_socket_connection.h"
 
@@ -31,6 +32,8 @@ constexpr TimeDelta kDiscardTimeout = 2s;
 constexpr TimeDelta kAcceptRetryDelay = 100ms;
 constexpr TimeDelta kRefusalLogInterval = 10s;
 constexpr size_t kBodyBytesPerToken = 4096;
+constexpr size_t kInitialReadSize = 512;
+constexpr std::string_view kContinueResponse = "HTTP/1.1 100 Continue\r\n\r\n";
 
 // Calls the service on the loop's thread while the server exists.
 using ServiceInvoker = std::function<void(const std::function<void(HttpService&)>& function)>;
@@ -60,29 +63,57 @@ class Session : public std::enable_shared_from_this<Session> {
     parser_->header_limit(HttpServer::kMaxHeaderSize);
     parser_->body_limit(HttpServer::kMaxBodySize);
     stream_.next_layer().expires_after(kTransferTimeout);
-    http::async_read_header(stream_, buffer_, *parser_,
-                            [self = shared_from_this()](beast::error_code error, size_t) {
-                              error ? self->HandleReadError(error) : self->ReadBody();
-                            });
+    ReadHeader();
   }
 
   void RefuseRequest(int status, const std::string& message) {
-    const ErrorCode code = status == 429 ? ErrorCode::kResourceExhausted : ErrorCode::kInvalidArgument;
-    const boost::json::object error = {{"code", GetName(code)}, {"message", message}};
-    HttpResponse response{.status = status,
-                          .body = boost::json::serialize(boost::json::object{{"error", error}})};
-    if (status == 429) response.headers.emplace_back("Retry-After", "1");
-    WriteResponse(std::move(response), /*keep_alive=*/false, /*omit_body=*/false);
+    WriteResponse(parser_ ? parser_->get().base() : HttpRequestHeader(), CreateRefusal(status, message),
+                  /*keep_alive=*/false);
   }
 
  private:
+  // Some clients end a body with a line break that its length omits (RFC 9112, section 2.2).
+  void ReadHeader() {
+    const std::string_view input(static_cast<const char*>(buffer_.data().data()), buffer_.size());
+    buffer_.consume(input.find_first_not_of("\r\n"));
+    if (buffer_.size() == 0) {
+      return stream_.async_read_some(buffer_.prepare(kInitialReadSize),
+                                     [self = shared_from_this()](beast::error_code error, size_t size) {
+                                       self->buffer_.commit(size);
+                                       if (!error) self->ReadHeader();
+                                     });
+    }
+    http::async_read_header(stream_, buffer_, *parser_,
+                            [self = shared_from_this()](beast::error_code error, size_t) {
+                              error ? self->HandleReadError(error) : self->HandleHeader();
+                            });
+  }
+
   // The body is paid for before it is read, which bounds the memory that one client can hold.
-  void ReadBody() {
+  void HandleHeader() {
+    const HttpRequestHeader& header = parser_->get();
+    for (auto [line, end] = header.equal_range(http::field::transfer_encoding); line != end; ++line) {
+      if (!beast::iequals(line->value(), "chunked"))
+        return RefuseRequest(parser_->chunked() ? 501 : 400,
+                             "the only supported Transfer-Encoding is chunked");
+    }
+    if (const auto coding = header[http::field::content_encoding];
+        !coding.empty() && !beast::iequals(coding, "identity"))
+      return RefuseRequest(415, "the request body must have no Content-Encoding");
     const uint64_t body_size =
         parser_->chunked() ? HttpServer::kMaxBodySize : parser_->content_length().value_or(0);
     if (const Status status = take_tokens_(static_cast<int>(1 + body_size / kBodyBytesPerToken)); !status)
       return RefuseRequest(429, status.GetError().message);
     if (parser_->is_done()) return DispatchRequest();
+    if (header.version() < 11 || !beast::iequals(header[http::field::expect], "100-continue"))
+      return ReadBody();
+    asio::async_write(stream_, asio::buffer(kContinueResponse),
+                      [self = shared_from_this()](beast::error_code error, size_t) {
+                        if (!error) self->ReadBody();
+                      });
+  }
+
+  void ReadBody() {
     http::async_read(stream_, buffer_, *parser_,
                      [self = shared_from_this()](beast::error_code error, size_t) {
                        error ? self->HandleReadError(error) : self->DispatchRequest();
@@ -104,7 +135,7 @@ class Session : public std::enable_shared_from_this<Session> {
     http::request<http::string_body> request = parser_->release();
     if (beast::websocket::is_upgrade(request)) {
       return AcceptWebSocket(loop_, std::move(stream_), request,
-                             [invoke_service = invoke_service_, target = std::string(request.target())](
+                             [invoke_service = invoke_service_, target = NormalizeTarget(request.target())](
                                  Result<std::unique_ptr<WebSocket>> web_socket) {
                                if (!web_socket) return;
                                invoke_service([&](HttpService& service) {
@@ -112,39 +143,34 @@ class Session : public std::enable_shared_from_this<Session> {
                                });
                              });
     }
-    const bool is_head = request.method() == http::verb::head;
+    if (request.method() == http::verb::options && request.target() == "*")
+      return WriteResponse(request, {.status = 204}, request.keep_alive());
+    HttpRequest converted{.method = request.method() == http::verb::head ? "GET" : request.method_string(),
+                          .target = NormalizeTarget(request.target()),
+                          .authorization = request[http::field::authorization],
+                          .body = std::move(request.body()),
+                          .content_type = request[http::field::content_type]};
+    const bool keep_alive = request.keep_alive();
+    pending_header_ = std::move(request.base());
     HttpResponder responder = [session = std::make_shared<std::shared_ptr<Session>>(shared_from_this()),
-                               executor = stream_.get_executor(), keep_alive = request.keep_alive(),
-                               is_head](HttpResponse response) {
+                               executor = stream_.get_executor(), keep_alive](HttpResponse response) {
       if (!*session) return;
-      asio::post(executor,
-                 [self = std::move(*session), response = std::move(response), keep_alive, is_head]() mutable {
-                   self->WriteResponse(std::move(response), keep_alive, is_head);
-                 });
+      asio::post(
+          executor, [self = std::move(*session), response = std::move(response), keep_alive]() mutable {
+            self->WriteResponse(std::exchange(self->pending_header_, {}), std::move(response), keep_alive);
+          });
     };
     loop_.PostTask([invoke_service = invoke_service_, responder = std::move(responder),
-                    converted = HttpRequest{.method = is_head ? "GET" : request.method_string(),
-                                            .target = request.target(),
-                                            .authorization = request[http::field::authorization],
-                                            .body = std::move(request.body()),
-                                            .content_type = request[http::field::content_type]}]() mutable {
+                    converted = std::move(converted)]() mutable {
       invoke_service(
           [&](HttpService& service) { service.HandleRequest(std::move(converted), std::move(responder)); });
     });
   }
 
-  void WriteResponse(HttpResponse response, bool keep_alive, bool omit_body) {
-    auto message = std::make_shared<http::response<http::string_body>>();
-    message->result(response.status);
-    message->set(http::field::content_type, response.content_type);
-    message->set(http::field::cache_control, "no-store");
-    message->set("X-Content-Type-Options", "nosniff");
-    for (const auto& [name, value] : response.headers) message->insert(name, value);
-    if (response.status == 401) message->set(http::field::www_authenticate, "Bearer");
-    // A connection gets one attempt with a wrong credential.
-    message->keep_alive(keep_alive && response.status != 401);
-    message->content_length(response.body.size());
-    if (!omit_body) message->body() = std::move(response.body);
+  void WriteResponse(const HttpRequestHeader& request, HttpResponse response, bool keep_alive) {
+    const auto message = std::make_shared<HttpResponseMessage>(
+        CreateResponseMessage(request, std::move(response), keep_alive,
+                              std::chrono::floor<TimeDelta>(std::chrono::system_clock::now())));
     stream_.next_layer().expires_after(kTransferTimeout);
     http::async_write(stream_, *message,
                       [self = shared_from_this(), message](beast::error_code error, size_t) {
@@ -172,6 +198,7 @@ class Session : public std::enable_shared_from_this<Session> {
   // It also bounds the size line and the trailer of a chunked body.
   beast::flat_buffer buffer_{4 * HttpServer::kMaxHeaderSize};
   std::optional<http::request_parser<http::string_body>> parser_;
+  HttpRequestHeader pending_header_;  // Of the request that the service has.
 };
 
 }  // namespace

@@ -2,9 +2,14 @@
 
 #include <gmock/gmock.h>
 
+#include <boost/asio/read.hpp>
+#include <boost/asio/read_until.hpp>
+#include <boost/asio/write.hpp>
+#include <future>
 #include <optional>
 
 #include "platform/http_client.h"
+#include "platform/network_thread.h"
 #include "platform/tcp_test_client.h"
 #include "platform/web_socket_connection.h"
 
@@ -44,6 +49,27 @@ class HttpServerTest : public ::testing::Test, public HttpService {
     ASSERT_TRUE(loop.RunUntil([this] { return client_end.socket && server_end.socket; }, kTimeout));
   }
 
+  // Writes each part once a response header has followed the previous one. Returns all that the server sends.
+  std::string ExchangeText(const std::vector<std::string>& parts) {
+    namespace asio = boost::asio;
+    std::future<std::string> result = std::async([&] {
+      asio::io_context context;
+      asio::ip::tcp::socket socket(context);
+      socket.connect(ToTcpEndpoint(address));
+      std::string input;
+      boost::system::error_code error;
+      for (const std::string& part : parts) {
+        asio::write(socket, asio::buffer(part), error);
+        asio::read_until(socket, asio::dynamic_buffer(input), "\r\n\r\n", error);
+      }
+      asio::read(socket, asio::dynamic_buffer(input), error);
+      return input;
+    });
+    while (!loop.RunUntil([&] { return result.wait_for(0s) == std::future_status::ready; }, 10ms)) {
+    }
+    return result.get();
+  }
+
   EventLoop loop;
   std::unique_ptr<HttpServer> server = *HttpServer::Start(loop, *SocketAddress::Parse("127.0.0.1:0"), *this);
   SocketAddress address = server->GetLocalAddress();
@@ -60,6 +86,35 @@ TEST_F(HttpServerTest, AnswersSuccessiveRequests) {
     EXPECT_EQ(response.status, 201);
     EXPECT_EQ(response.content_type, "text/plain");
     EXPECT_TRUE(response.body == "POST/a?bkey" + body);
+  }
+}
+
+TEST_F(HttpServerTest, AsksForTheBodyIfTheClientExpectsThat) {
+  const std::string header =
+      "POST /a HTTP/1.1\r\nexpect: 100-Continue\r\nconnection: close\r\ncontent-length: ";
+  EXPECT_THAT(ExchangeText({header + "4\r\n\r\n", "body"}),
+              ::testing::MatchesRegex("HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 201 .*POST/abody"));
+  EXPECT_THAT(ExchangeText({header + "9999999\r\n\r\n"}), ::testing::StartsWith("HTTP/1.1 413"));
+}
+
+TEST_F(HttpServerTest, AnswersPipelinedRequestsOfAllFormsInOrder) {
+  EXPECT_THAT(
+      ExchangeText(
+          {"\r\nPOST /a HTTP/1.1\r\nTransfer-Encoding: Chunked\r\n\r\n1;x=y\r\nb\r\n1\r\nc\r\n0\r\n\r\n\r\n"
+           "HEAD /d HTTP/1.0\r\nConnection: Keep-Alive\r\n\r\n"
+           "OPTIONS * HTTP/1.1\r\n\r\n"
+           "GET http://node/%65 HTTP/1.0\r\n\r\n"}),
+      ::testing::MatchesRegex("HTTP/1.1 201 .*POST/abc"
+                              "HTTP/1.1 201 .*Connection: keep-alive.*Content-Length: 5\r\n\r\n"
+                              "HTTP/1.1 204 .*Connection: close.*GET/e"));
+}
+
+TEST_F(HttpServerTest, RefusesBodiesInUnsupportedCodings) {
+  for (const auto& [field, status] : {std::pair("Transfer-Encoding: gzip, chunked", "501"),
+                                      {"Transfer-Encoding: gzip", "400"},
+                                      {"Content-Encoding: gzip", "415"}}) {
+    EXPECT_THAT(ExchangeText({std::string("POST / HTTP/1.1\r\n") + field + "\r\n\r\n"}),
+                ::testing::StartsWith(std::string("HTTP/1.1 ") + status));
   }
 }
 

@@ -113,6 +113,21 @@ HttpResponse MakeErrorResponse(const Error& error) {
   return response;
 }
 
+HttpResponse MakeAllowResponse(std::string_view method, std::string_view path,
+                               std::vector<std::string_view> allowed_methods) {
+  HttpResponse response{.status = 204};
+  if (method != "OPTIONS") {
+    response = MakeErrorResponse(
+        {ErrorCode::kInvalidArgument,
+         fmt::format("path {} accepts {}, not {}", path, fmt::join(allowed_methods, " or "), method)});
+    response.status = 405;
+  }
+  if (std::ranges::count(allowed_methods, "GET") > 0) allowed_methods.emplace_back("HEAD");
+  if (std::ranges::count(allowed_methods, "OPTIONS") == 0) allowed_methods.emplace_back("OPTIONS");
+  response.headers.emplace_back("Allow", fmt::to_string(fmt::join(allowed_methods, ", ")));
+  return response;
+}
+
 void HttpRouter::AddRoute(std::string method, std::string_view path_pattern, Handler handler, Access access) {
   Route& route = routes_.emplace_back(Route{std::move(method), {}, std::move(handler), access});
   for (size_t start = 1; start < path_pattern.size(); start += route.segments.back().size() + 1) {
@@ -139,11 +154,13 @@ void HttpRouter::HandleRequest(HttpRequest request, HttpResponder responder) con
   std::erase(segments, "");
 
   std::vector<std::string_view> allowed_methods;
+  bool is_public = true;
   for (const Route& route : routes_) {
     auto path_parameters = MatchPath(route.segments, segments);
     if (!path_parameters) continue;
     if (route.method != request.method) {
       allowed_methods.emplace_back(route.method);
+      is_public &= route.access == Access::kPublic;
       continue;
     }
     std::string credential = ReadBearerCredential(request.authorization);
@@ -170,10 +187,12 @@ void HttpRouter::HandleRequest(HttpRequest request, HttpResponder responder) con
   if (allowed_methods.empty()) {
     return responder(MakeErrorResponse({ErrorCode::kNotFound, fmt::format("no route for path {}", path)}));
   }
-  HttpResponse response = MakeErrorResponse(
-      {ErrorCode::kInvalidArgument,
-       fmt::format("path {} accepts {}, not {}", path, fmt::join(allowed_methods, " or "), request.method)});
-  response.status = 405;
+  HttpResponse response = MakeAllowResponse(request.method, path, allowed_methods);
+  // A public route takes no implicit credential, so a page of any origin passes the CORS preflight.
+  if (is_public) {
+    response.headers.emplace_back("Access-Control-Allow-Origin", "*");
+    response.headers.emplace_back("Access-Control-Allow-Headers", "*");
+  }
   responder(std::move(response));
 }
 

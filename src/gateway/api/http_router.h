@@ -36,9 +36,13 @@ HttpResponse MakeJsonResponse(const boost::json::value& value, int status = 200)
 // Returns {"error": {"code", "message"}} with the HTTP status of the error's code.
 HttpResponse MakeErrorResponse(const Error& error);
 
+// For a `method` that `path` does not have: 204 for OPTIONS, and else 405. Both list the methods in Allow.
+HttpResponse MakeAllowResponse(std::string_view method, std::string_view path,
+                               std::vector<std::string_view> allowed_methods);
+
 bool HasApiKey(const HttpRequest& request, const KeyRing& api_key);
 
-// Dispatches requests by method and path. It answers 400, 401, 404 and 405 itself.
+// Dispatches requests by method and path. It answers 400, 401, 404, 405 and OPTIONS itself.
 // With the API key, only GET takes query parameters.
 class HttpRouter {
  public:

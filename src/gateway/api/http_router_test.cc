@@ -42,6 +42,17 @@ TEST(HttpRouterTest, DistinguishesRoutingErrors) {
   EXPECT_EQ(RouteRequest({"GET", "/%zz"}).status, 400);
 }
 
+TEST(HttpRouterTest, ListsAllowedMethodsAndPassesPreflightOnlyOfPublicRoutes) {
+  using testing::Pair;
+  EXPECT_THAT(RouteRequest({"DELETE", "/v1/items"}).headers,
+              testing::ElementsAre(Pair("Allow", "POST, OPTIONS")));
+  const HttpResponse response = RouteRequest({"OPTIONS", "/v1/items/1"});
+  EXPECT_EQ(response.status, 204);
+  EXPECT_THAT(response.headers, testing::ElementsAre(Pair("Allow", "GET, HEAD, OPTIONS")));
+  EXPECT_THAT(RouteRequest({"OPTIONS", "/"}).headers,
+              testing::Contains(Pair("Access-Control-Allow-Origin", "*")));
+}
+
 TEST(HttpRouterTest, ParsesOnlyJsonObjects) {
   EXPECT_EQ(RouteRequest({"POST", "/v1/items", "Bearer key", "\xEF\xBB\xBF{\"a\": 1}\r\n"}).body,
             "{\"a\":1}\n");

@@ -91,10 +91,13 @@ void Node::LeaveCluster() {
 }
 
 void Node::HandleRequest(HttpRequest request, HttpResponder responder) {
-  if (request.method == "GET" && GetPath(request.target) == "/healthz")
-    return responder({.content_type = "text/plain", .body = "ok\n"});
-  const auto file = environment_.static_files.find(std::string(GetPath(request.target)));
-  if (request.method == "GET" && file != environment_.static_files.end()) return responder(file->second);
+  const std::string path(GetPath(request.target));
+  const auto file = environment_.static_files.find(path);
+  if (path == "/healthz" || file != environment_.static_files.end()) {
+    if (request.method != "GET") return responder(MakeAllowResponse(request.method, path, {"GET"}));
+    return responder(path == "/healthz" ? HttpResponse{.content_type = "text/plain", .body = "ok\n"}
+                                        : file->second);
+  }
   if (!incarnation_) {
     const bool shows_problem = membership_agent_ && HasApiKey(request, keys_.api_key);
     return responder(MakeErrorResponse(

@@ -1,0 +1,27 @@
+#pragma once
+
+// The parts of RFC 9110 and RFC 9112 that are the same for every route.
+
+#include <boost/beast/http/message.hpp>
+#include <boost/beast/http/string_body.hpp>
+
+#include "base/io/http.h"
+#include "base/units.h"
+
+namespace ronde {
+
+using HttpRequestHeader = boost::beast::http::request_header<>;
+using HttpResponseMessage = boost::beast::http::response<boost::beast::http::string_body>;
+
+// Returns the origin form of a target in origin or absolute form. Decodes the unreserved characters, and
+// encodes those that clients send although a URI cannot have them, such as '|'.
+std::string NormalizeTarget(std::string_view target);
+
+// Returns an error response of the server itself, in the format of the API.
+HttpResponse CreateRefusal(int status, const std::string& message);
+
+// Applies the method, preconditions and range of `request` to a service's `response`.
+HttpResponseMessage CreateResponseMessage(const HttpRequestHeader& request, HttpResponse response,
+                                          bool keep_alive, WallTime now);
+
+}  // namespace ronde
