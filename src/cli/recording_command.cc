@@ -26,6 +26,7 @@ struct RecordingOptions {
   std::string id;  // Of a call or of a recording, depending on the subcommand.
   bool print_json = false;
   std::string output_path;
+  std::string track_directory;
   bool overwrite = false;
   bool allow_partial = false;
   std::string healths;
@@ -161,18 +162,11 @@ Result<int> CreateLink(const RecordingOptions& options) {
 
 Result<int> ExportToFile(const RecordingOptions& options) {
   if (const Result<CallId> call_id = ParseCallId(options.id); !call_id) return call_id.GetError();
-  std::error_code error;
-  if (options.output_path == kStandardOutputPath) {
-    if (isatty(STDOUT_FILENO) != 0)
-      return Error{ErrorCode::kInvalidArgument, "--output=- needs a pipe or a file, not a terminal"};
-  } else if (const auto status = std::filesystem::status(options.output_path, error);
-             exists(status) && !(options.overwrite && is_regular_file(status))) {
-    return Error{
-        ErrorCode::kConflict,
-        fmt::format("--output={:?} exists; --overwrite replaces a regular file", options.output_path)};
-  }
-  const Result<ExportResult> result =
-      ExportRecording(options.client, options.id, options.output_path, options.allow_partial);
+  if (options.output_path.empty() && options.track_directory.empty())
+    return Error{ErrorCode::kInvalidArgument, "--output or --tracks is required"};
+  const Result<ExportResult> result = ExportRecording(
+      options.client,
+      {options.id, options.output_path, options.track_directory, options.allow_partial, options.overwrite});
   if (!result) return result.GetError();
 
   const json::value* timeline = &result->timeline;
@@ -185,17 +179,26 @@ Result<int> ExportToFile(const RecordingOptions& options) {
   for (const json::array* entries : {&segments, &gaps}) {
     if (!entries->empty()) origin = std::min(origin, get_time(entries->front(), "start_us"));
   }
-  std::string text = fmt::format("wrote {} (state: {})", options.output_path, GetText(*timeline, "state"));
+  std::string text = fmt::format("wrote {} (state: {})",
+                                 options.output_path.empty() ? options.track_directory : options.output_path,
+                                 GetText(*timeline, "state"));
+  for (const std::filesystem::path& path : result->track_paths) text += "\ntrack " + path.string();
+  if (!options.track_directory.empty() && result->track_paths.empty())
+    text += "\nthe recording has no tracks";
   bool lacks_saved_segments = result->corrupt_segment_count > 0;
   if (lacks_saved_segments)
     text += fmt::format("\n{} segments have no intact copy, and are gaps", result->corrupt_segment_count);
   if (const json::value& reason = timeline->at("not_saving_reason"); !reason.is_null())
     text += fmt::format("\nthe recording is not being saved: {}", std::string_view(reason.as_string()));
-  for (const json::value& gap : gaps) {
-    text += fmt::format("\ngap from {:.1f} s to {:.1f} s: {}", ToSeconds(get_time(gap, "start_us") - origin),
-                        ToSeconds(get_time(gap, "end_us") - origin), GetText(gap, "reason"));
-    const std::string_view reason = GetText(gap, "reason");
-    lacks_saved_segments |= reason == "no_readable_copy" || reason == "unreachable" || reason == "recovering";
+  for (const auto& [key, label] : {std::pair("gaps", "gap"), {"speech_gaps", "speech may be missing"}}) {
+    for (const json::value& gap : timeline->at(key).as_array()) {
+      const std::string_view reason = GetText(gap, "reason");
+      text += fmt::format("\n{} from {:.1f} s to {:.1f} s: {}", label,
+                          ToSeconds(std::max(0us, get_time(gap, "start_us") - origin)),
+                          ToSeconds(std::max(0us, get_time(gap, "end_us") - origin)), reason);
+      lacks_saved_segments |=
+          reason == "no_readable_copy" || reason == "unreachable" || reason == "recovering";
+    }
   }
   PrintResponse(options, *timeline, text);
   return lacks_saved_segments ? 1 : 0;
@@ -241,11 +244,12 @@ void AddRecordingCommand(CLI::App& app) {
   CLI::App* export_command = add_subcommand(
       "export", "Write a recording as MP4; exit with 1 if it may lack a saved segment", ExportToFile);
   export_command->add_option("recording", options->id, "Recording ID")->required();
-  export_command->add_option("-o,--output", options->output_path, "MP4 file, or - for the standard output")
-      ->required();
+  export_command->add_option("-o,--output", options->output_path, "MP4 file, or - for the standard output");
+  export_command->add_option("--tracks", options->track_directory,
+                             "Directory for one Ogg Opus file per identity");
   export_command->add_flag("--allow-partial", options->allow_partial,
                            "Write a gap for segments whose nodes are down");
-  export_command->add_flag("--overwrite", options->overwrite, "Replace an existing file");
+  export_command->add_flag("--overwrite", options->overwrite, "Replace existing files");
   add_subcommand("delete", "Delete every copy of a stopped recording", DeleteRecording)
       ->add_option("recording", options->id, "Recording ID")
       ->required();

@@ -7,15 +7,25 @@ namespace ronde {
 // As the output path, it selects the standard output.
 inline constexpr std::string_view kStandardOutputPath = "-";
 
-struct ExportResult {
-  boost::json::value timeline;  // As the API reports it.
-  // Saved segments that the timeline lists and the file lacks, because their copies turned out to be corrupt.
-  size_t corrupt_segment_count = 0;
+struct ExportRequest {
+  std::string recording_id;
+  // Either may be empty.
+  std::filesystem::path output_path;
+  std::filesystem::path track_directory;
+  // Without it, the export fails if saved segments are unreachable.
+  bool allow_partial = false;
+  bool overwrite = false;
 };
 
-// Writes the saved part of a recording as one MP4 file, which appears at `output_path` only when it is
-// complete. It fails if saved segments are unreachable, unless `allow_partial` is set.
-Result<ExportResult> ExportRecording(const ClusterClient& client, const std::string& recording_id,
-                                     const std::filesystem::path& output_path, bool allow_partial);
+struct ExportResult {
+  boost::json::value timeline;  // As the API reports it.
+  // Saved segments that the timeline lists and a file lacks, because their copies turned out to be corrupt.
+  size_t corrupt_segment_count = 0;
+  std::vector<std::filesystem::path> track_paths;
+};
+
+// Writes the saved part of a recording as one MP4 file, and as one Ogg Opus file per identity. A file appears
+// only when it is complete.
+Result<ExportResult> ExportRecording(const ClusterClient& client, const ExportRequest& request);
 
 }  // namespace ronde

@@ -115,12 +115,16 @@ void ScriptedParticipant::AcceptAnswer(const SignallingConnection::Joined& joine
 }
 
 void ScriptedParticipant::SendAudioPacket() {
-  const TimeDelta time = host_.GetNow().time_since_epoch();
+  EXPECT_TRUE(SendAudioPacket({0xf8, 0xff, 0xfe}, 20, host_.GetNow().time_since_epoch()));
+}
+
+bool ScriptedParticipant::SendAudioPacket(Bytes payload, uint8_t audio_level, TimeDelta capture_time) {
   const auto packet = std::make_shared<Frame>(Frame{.codec = Codec::kOpus,
-                                                    .position = {.capture_time = CaptureTime(time)},
-                                                    .audio_level = 20,
-                                                    .payload = {0xf8, 0xff, 0xfe}});
-  EXPECT_TRUE(connection_->SendFrame(0, 0, packet, static_cast<uint32_t>(time * 48'000 / 1s), std::nullopt));
+                                                    .position = {.capture_time = CaptureTime(capture_time)},
+                                                    .audio_level = audio_level,
+                                                    .payload = std::move(payload)});
+  return connection_ && connection_->SendFrame(
+                            0, 0, packet, static_cast<uint32_t>(capture_time * 48'000 / 1s), std::nullopt);
 }
 
 json::value ScriptedParticipant::FindLastMessage(std::string_view type) const {

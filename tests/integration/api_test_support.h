@@ -30,6 +30,8 @@ class ScriptedParticipant {
   void SendMessage(std::string text) { signalling_->SendMessage(std::move(text)); }
   // Sends 20 ms of audio that is marked as speech.
   void SendAudioPacket();
+  // Returns false without a media connection.
+  bool SendAudioPacket(Bytes payload, uint8_t audio_level, TimeDelta capture_time);
   // Null if the current connection has had no such message.
   boost::json::value FindLastMessage(std::string_view type) const;
   bool IsInCall() const { return is_open && !FindLastMessage("call").is_null(); }

@@ -98,7 +98,7 @@ TEST_F(RecordingOutageTest, ReportsWriterThatHasLostItsLease) {
   EXPECT_EQ(RequestJson("GET", path_).at("health"), "incomplete");
 }
 
-TEST_F(RecordingOutageTest, MixesMicrophoneThatIsTurnedOnWithoutController) {
+TEST_F(RecordingOutageTest, RecordsMicrophoneThatIsTurnedOnWithoutController) {
   ScriptedParticipant& alice = JoinWithoutCamera(/*has_microphone=*/false);
   SetMetadataAvailable(false);
   cluster_.KillNode(controller_index_);
@@ -110,7 +110,7 @@ TEST_F(RecordingOutageTest, MixesMicrophoneThatIsTurnedOnWithoutController) {
     world_.RunFor(20ms);
   }
   world_.RunFor(200ms);
-  EXPECT_EQ(cluster_.GetNodeCounters(encoder_index_).GetValues().at("audio_mix_packets_passed"), 100);
+  EXPECT_EQ(cluster_.GetNodeCounters(alice.node_index).GetValues().at("recording_audio_packets"), 100);
 }
 
 TEST_F(RecordingOutageTest, LeavesDuringFailoverOfControllerAreNoLostConnections) {

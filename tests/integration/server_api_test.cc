@@ -87,7 +87,10 @@ TEST_F(ServerApiTest, DocumentDescribesEveryRouteAndResponse) {
       json::value_to<std::string>(
           RequestJson("POST", "/v1/recordings", R"({"call_id": "call"})").at("recording_id"));
   DialRoom(0);
+  ScriptedParticipant& bob = Join("bob", 2);
   EXPECT_EQ(StartWhipSession(Join("alice", 1)).status, 201);
+  world_.RunFor(1s);
+  bob.SendAudioPacket();
   world_.RunFor(3s);
   for (const std::string& target : std::vector<std::string>{
            "/readyz", "/v1/node", "/v1/nodes", "/v1/cluster", "/v1/calls", "/v1/calls/call",
@@ -103,14 +106,14 @@ TEST_F(ServerApiTest, DocumentDescribesEveryRouteAndResponse) {
   for (const char* target : {"/healthz", "/metrics"})
     SendRequest({"GET", target, "Bearer " + cluster_.GetEndpoints().keys.api_key});
   for (const std::string& uri : ListPlaylistUris(download("/hls/snapshot.m3u8"))) download("/hls/" + uri);
-  for (const char* suffix :
-       {"/segments/0", "/hls/live.m3u8", "/hls/init.mp4", "/hls/gaps/1000000/0/0/9000/media.m4s",
-        "/hls/gaps/g-1000-0-0-1/media.m4s", "/hls/segments/s-0-0-0-90/media.m4s"})
+  for (const char* suffix : {"/segments/0", "/tracks", "/tracks/bob", "/hls/live.m3u8", "/hls/init.mp4",
+                             "/hls/gaps/1000000/0/0/9000/media.m4s", "/hls/gaps/g-1000-0-0-1/media.m4s",
+                             "/hls/segments/s-0-0-0-90/media.m4s", "/hls/segments/0/0/0/90/media.m4s"})
     download(suffix);
   const std::string link(RequestJson("POST", recording + "/links").at("path").as_string());
   std::vector<std::string> uris = ListPlaylistUris(SendRequest({"GET", link}).body);
   uris.insert(uris.end(), {"snapshot.m3u8", "gaps/1000000/0/0/30/media.m4s", "gaps/g-1000-0-0-1/media.m4s",
-                           "segments/s-0-0-0-90/media.m4s"});
+                           "segments/s-0-0-0-90/media.m4s", "segments/0/0/0/90/media.m4s"});
   for (const std::string& uri : uris) SendRequest({"GET", link.substr(0, link.rfind('/') + 1) + uri});
   RequestJson("POST", recording + "/stop");
   RequestJson("POST", recording + "/verify");

@@ -38,12 +38,13 @@ class UnrecordedNewcomerTest : public ApiTest {
   }
 
   // Sends 1 s of speech, and returns how many of its packets reach the recording.
-  int64_t CountRecordedPackets(ScriptedParticipant& speaker) {
+  int64_t CountRecordedPackets(ScriptedParticipant& speaker,
+                               const char* counter_name = "recording_audio_packets") {
     const auto get_total_count = [&] {
       int64_t packet_count = 0;
       for (int node_index = 0; node_index < kNodeCount; ++node_index) {
         auto counters = cluster_.GetNodeCounters(node_index).GetValues();
-        packet_count += counters["audio_mix_packets_passed"];
+        packet_count += counters[counter_name];
       }
       return packet_count;
     };
@@ -54,6 +55,10 @@ class UnrecordedNewcomerTest : public ApiTest {
     }
     world_.RunFor(500ms);
     return get_total_count() - previous_count;
+  }
+
+  bool IsSpeechSaved(ScriptedParticipant& speaker) {
+    return CountRecordedPackets(speaker, "recording_track_segments_saved") > 0;
   }
 
   static bool IsToldOfRecording(const ScriptedParticipant& participant) {
@@ -212,7 +217,7 @@ TEST_F(UnrecordedNewcomerTest, ResumedMeetingIsRecordedIfEtcdFailsAfterComposite
   world_.GetMetadataService().SetAvailable(false);
   alice.Connect(edge_index_);
   world_.RunFor(1s);
-  ExpectKnownIssue("FIX-61", CountRecordedPackets(alice) > 0);
+  ExpectKnownIssue("FIX-61", IsSpeechSaved(alice));
   EXPECT_TRUE(IsSpeechRecordedOrLossReported(alice));
 }
 
@@ -222,7 +227,7 @@ TEST_F(UnrecordedNewcomerTest, ResumedMeetingIsRecordedAfterIdleTimeoutOfComposi
   world_.RunFor(30s);
   alice.Connect(edge_index_);
   world_.RunFor(1s);
-  ExpectKnownIssue("FIX-61", CountRecordedPackets(alice) > 0);
+  ExpectKnownIssue("FIX-61", IsSpeechSaved(alice));
   EXPECT_TRUE(IsSpeechRecordedOrLossReported(alice));
 }
 
@@ -238,7 +243,7 @@ TEST_F(RejoinedMeetingTest, IsRecordedOrReportedUnderControllerWithLease) {
 
 TEST_F(RejoinedMeetingTest, IsRecordedWithoutEtcd) {
   world_.RunFor(3s);
-  ExpectKnownIssue("FIX-61", CountRecordedPackets(Join("alice", edge_index_)) > 0);
+  ExpectKnownIssue("FIX-61", IsSpeechSaved(Join("alice", edge_index_)));
 }
 
 TEST_F(RejoinedMeetingTest, IsRecordedOrReportedUnderControllerWithoutLease) {

@@ -25,6 +25,7 @@ CallAudio::CallAudio(const EdgeContext& context, CallId call_id, Callbacks callb
   for (size_t slot_count = kMinSelectedSlots; slot_count <= kMaxAudioReceiveSlots; ++slot_count)
     listener_selectors_.emplace_back(slot_count);
   ApplyState({});
+  if (context.create_speech_sink) speech_sink_ = context.create_speech_sink();
 }
 
 void CallAudio::ApplyState(const CallState& state) {
@@ -33,6 +34,10 @@ void CallAudio::ApplyState(const CallState& state) {
   std::vector<StreamLocation> locations = state.ListAudioLocations(call_id_);
   locations.push_back(location_);
   subscriptions_.SetLocations(locations);
+  if (!speech_sink_) return;
+  // A new controller may still be looking for the recording.
+  if (state.IsRecorded() && !state.recording_id) return speech_sink_->AwaitRecording();
+  speech_sink_->SetRecording(state.recording_id);
 }
 
 void CallAudio::ApplySettings(const CallSettings& settings, const CallState& state) {
@@ -48,9 +53,12 @@ void CallAudio::ApplySettings(const CallSettings& settings, const CallState& sta
   for (auto& [codec, mixer] : mixers_) mixer.DiscardBuffers(should_discard);
 }
 
-void CallAudio::PublishPacket(const std::shared_ptr<Frame>& packet) {
+void CallAudio::PublishPacket(const std::string& identity, const std::shared_ptr<Frame>& packet) {
   const Timestamp now = context_.scheduler.GetNow();
-  if (packet->audio_level >= kSilentAudioLevel || !local_selector_.AssignPacket(*packet, now)) return;
+  const bool is_selected =
+      packet->audio_level < kSilentAudioLevel && local_selector_.AssignPacket(*packet, now);
+  if (speech_sink_) speech_sink_->WritePacket(identity, packet, is_selected);
+  if (!is_selected) return;
   packet->epoch = location_.epoch;
   publication_->SendFrame(packet);
   if (packet->participant_id != active_speaker_ && now >= next_claim_time_ &&

@@ -16,7 +16,7 @@ namespace ronde {
 
 // The audio of one call on one edge node. Each edge publishes its loudest local speakers as one stream,
 // subscribes to the streams of all edges that have a microphone, and sends the loudest of those to its
-// listeners. No packet passes through the controller.
+// listeners. No packet passes through the controller. Each edge also records its own speakers.
 class CallAudio {
  public:
   struct Callbacks {
@@ -32,8 +32,13 @@ class CallAudio {
   // After a change of the settings, drops the mixes' buffers of the speakers that they forbid. Of a speaker
   // that `state` does not list, it drops only the backlog of a stall.
   void ApplySettings(const CallSettings& settings, const CallState& state);
-  // `packet.participant_id` must be a local participant, and the packet must come from an `AudioIngress`.
-  void PublishPacket(const std::shared_ptr<Frame>& packet);
+  // `packet.participant_id` must be the local participant with `identity`, and the packet must come from an
+  // `AudioIngress`.
+  void PublishPacket(const std::string& identity, const std::shared_ptr<Frame>& packet);
+  // Call for a microphone's packet that an isolated node discards.
+  void MarkDroppedPacket() {
+    if (speech_sink_) speech_sink_->MarkDroppedPacket();
+  }
   // The listener gets the other participants' audio on its audio receive slots until it is unregistered.
   // With a single slot it gets a mix, in the codec of the slot's first format.
   Registration AddListener(ParticipantId participant_id, MediaConnection& connection);
@@ -53,6 +58,7 @@ class CallAudio {
   const Callbacks callbacks_;
   const StreamLocation location_;
   std::unique_ptr<Publication> publication_;
+  std::unique_ptr<SpeechSink> speech_sink_;  // May be null.
   AudioSubscriptions subscriptions_;
   AudioSelector local_selector_;
   // Element i serves the listeners that have i + 2 slots.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/membership/messenger.h"
+#include "media/model/recording_sink.h"
 #include "media/policy/placement_strategy.h"
 #include "pipeline/audio/mix_observer.h"
 #include "pipeline/relay/stream_router.h"
@@ -25,6 +26,8 @@ struct EdgeContext {
   // True if this node knows that the participant has left. Otherwise the controller decides.
   std::function<bool(const CallId&, const Participant&)> has_session_ended =
       [](const CallId&, const Participant&) { return false; };
+  // Without it, no speech is recorded.
+  std::function<std::unique_ptr<SpeechSink>()> create_speech_sink;
 };
 
 }  // namespace ronde

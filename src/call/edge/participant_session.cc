@@ -70,7 +70,7 @@ void ParticipantSession::AddMicrophone(int track_index, bool is_enabled) {
   source.audio_ingress = std::make_unique<AudioIngress>(
       context_.scheduler, context_.counters, [this](const std::shared_ptr<Frame>& packet) {
         packet->sync_delay = lip_sync_.AssignAudioDelay(*packet);
-        call_.GetAudio().PublishPacket(packet);
+        call_.GetAudio().PublishPacket(participant_.identity, packet);
       });
 }
 
@@ -285,6 +285,8 @@ void ParticipantSession::HandleFrame(const ReceivedFrame& received) {
   if (DetectIsolation() || is_handover_pending_ || access_ == Access::kEvicted) {
     if (source.video_ingress)
       source.video_ingress->HandleUnpublishedFrame(received.layer_index, *received.frame);
+    if (source.audio_ingress && !is_handover_pending_ && access_ == Access::kAdmitted)
+      call_.GetAudio().MarkDroppedPacket();
     return;
   }
   if (!frame_limiter_.AdmitFrame(received.frame->payload.size(), context_.scheduler.GetNow()))

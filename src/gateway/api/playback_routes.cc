@@ -9,6 +9,7 @@
 #include "gateway/api/json_conversion.h"
 #include "gateway/api/playback_link.h"
 #include "gateway/api/recording_requests.h"
+#include "gateway/api/track_routes.h"
 #include "media/model/recording_sink.h"
 #include "recording/playback/media_segment.h"
 #include "recording/playback/playlist.h"
@@ -20,6 +21,8 @@ namespace {
 constexpr TimeDelta kMaxStartTime = 24h * 366 * 100;
 // Far above the duration of a segment. It bounds the size of a gap's response.
 constexpr TimeDelta kMaxVideoDuration = 10min;
+// Far above the distance between the boundaries of an entry's audio and of its video.
+constexpr TimeDelta kMaxSpeechOffset = 5s;
 constexpr TimeDelta kDefaultLinkLifetime = 1h;
 constexpr TimeDelta kMaxLinkLifetime = 7 * 24h;
 // Chromium gives up on a live playlist with fewer files, so the answer to a link waits for them.
@@ -44,6 +47,19 @@ Result<Duration> ParseTimeParameter(const Parameters& parameters, const std::str
                fmt::format("{}={} must be from 0 to {}", name, *value, max_value)};
 }
 
+Result<SpeechRange> ParseSpeechRange(const Parameters& parameters, const PlaylistEntry& entry) {
+  const auto origin = ParseTimeParameter<TimeDelta>(parameters, "speech_origin_us", 10 * kMaxStartTime);
+  if (!origin) return origin.GetError();
+  const auto begin =
+      ParseTimeParameter<AudioPacketCount>(parameters, "speech_begin", entry.start_time + kMaxSpeechOffset);
+  if (!begin) return begin.GetError();
+  const auto end = ParseTimeParameter<AudioPacketCount>(
+      parameters, "speech_end",
+      std::min<TimeDelta>(*begin, entry.start_time) + entry.duration + kMaxSpeechOffset);
+  if (!end) return end.GetError();
+  return SpeechRange{CaptureTime(*origin), *begin, *end, parameters.at("speech_kind") == "p"};
+}
+
 // A media segment's URI holds its position, so that serving it does not read the recording's timeline.
 Result<PlaylistEntry> ParseEntry(const Parameters& parameters) {
   const auto start_time = ParseTimeParameter<TimeDelta>(parameters, "start_us", kMaxStartTime);
@@ -63,6 +79,11 @@ Result<PlaylistEntry> ParseEntry(const Parameters& parameters) {
     const auto duration = ParseTimeParameter<TimeDelta>(parameters, "duration_us", kMaxGapEntryDuration);
     if (!duration) return duration.GetError();
     entry.duration = *duration;
+  }
+  if (parameters.contains("speech_origin_us")) {
+    const Result<SpeechRange> range = ParseSpeechRange(parameters, entry);
+    if (!range) return range.GetError();
+    entry.speech = *range;
   }
   if (!parameters.contains("previous_index")) return entry;
   const Result<uint64_t> index = ParseInteger<uint64_t>("previous_index", parameters.at("previous_index"));
@@ -88,7 +109,14 @@ Result<std::vector<PlaylistEntry>> ParseParts(const Parameters& path_parameters)
   if (path_parameters.contains("parts")) {
     parts.clear();
     for (const std::string& text : SplitFields(path_parameters.at("parts"), '_')) {
-      const std::vector<std::string> fields = SplitFields(text, '-');
+      std::vector<std::string> fields = SplitFields(text, '-');
+      Parameters part;
+      if (fields.size() >= 9 && (fields.end()[-4] == "t" || fields.end()[-4] == "p")) {
+        for (const char* name : {"speech_end", "speech_begin", "speech_origin_us", "speech_kind"}) {
+          part[name] = fields.back();
+          fields.pop_back();
+        }
+      }
       if ((fields.size() != 5 && fields.size() != 8) || (fields[0] != "s" && fields[0] != "g") ||
           parts.size() == kMaxPartCount)
         return Error{ErrorCode::kInvalidArgument, "parts is not a list that a playlist names"};
@@ -99,8 +127,8 @@ Result<std::vector<PlaylistEntry>> ParseParts(const Parameters& path_parameters)
                                                 "previous_index",
                                                 "previous_start_us",
                                                 "previous_end_us"};
-      Parameters& part = parts.emplace_back();
       for (size_t index = 1; index < fields.size(); ++index) part[names[index - 1]] = fields[index];
+      parts.push_back(std::move(part));
     }
   }
   std::vector<PlaylistEntry> entries;
@@ -160,12 +188,14 @@ void SendPlaylist(const PlaybackContext& context, const std::shared_ptr<TaskSet>
 struct MediaFileSources {
   std::vector<PlaylistEntry> parts;
   std::map<uint64_t, Segment> segments;
+  std::vector<SpeechTracks> speech;  // Of each part.
 };
 
 Result<Bytes> CreateMediaFile(const MediaFileSources& sources) {
   Bytes file;
-  for (const PlaylistEntry& part : sources.parts) {
-    const Result<Bytes> data = CreateMediaSegment(part, sources.segments);
+  for (size_t index = 0; index < sources.parts.size(); ++index) {
+    const Result<Bytes> data =
+        CreateMediaSegment(sources.parts[index], sources.segments, sources.speech[index]);
     if (!data) return data.GetError();
     AppendBytes(file, *data);
   }
@@ -174,7 +204,7 @@ Result<Bytes> CreateMediaFile(const MediaFileSources& sources) {
 
 // Sets `part.late_audio_sources` from the segments that are saved by now.
 Task<Status> FindLateAudioSources(RecordingService& service, RecordingId recording_id, PlaylistEntry& part) {
-  if (!part.segment_index && !part.audio_predecessor) co_return kOk;
+  if (part.speech || (!part.segment_index && !part.audio_predecessor)) co_return kOk;
   // A gap plays only the late audio of the segment before it.
   const uint64_t index = part.segment_index ? *part.segment_index : part.audio_predecessor->segment_index;
   const TimeDelta start_time = part.segment_index ? part.start_time : part.audio_predecessor->start_time;
@@ -194,7 +224,17 @@ Task<Status> FindLateAudioSources(RecordingService& service, RecordingId recordi
 Task<Result<MediaFileSources>> ReadSegments(RecordingService& service, RecordingId recording_id,
                                             std::vector<PlaylistEntry> parts, bool is_strict) {
   std::map<uint64_t, Segment> segments;
+  std::vector<SpeechTracks> speech;
   for (PlaylistEntry& part : parts) {
+    speech.emplace_back();
+    if (std::optional<SpeechQuery> query = CreateSpeechQuery(part)) {
+      query->is_strict = is_strict;
+      Channel<Result<SpeechTracks>> reads;
+      service.ReadSpeech(recording_id, *query, reads.CreateCallback());
+      Result<SpeechTracks> tracks = co_await reads.Receive();
+      if (!tracks) co_return tracks.GetError();
+      speech.back() = *std::move(tracks);
+    }
     const Status status = co_await FindLateAudioSources(service, recording_id, part);
     if (!status) co_return status.GetError();
     for (const uint64_t index : ListSourceSegments(part)) segments.try_emplace(index);
@@ -212,7 +252,7 @@ Task<Result<MediaFileSources>> ReadSegments(RecordingService& service, Recording
                                                                  &PlaylistEntry::segment_index) == 0;
     if (segment.GetError().code != ErrorCode::kDataCorrupted || !may_substitute) co_return segment.GetError();
   }
-  co_return MediaFileSources{std::move(parts), std::move(segments)};
+  co_return MediaFileSources{std::move(parts), std::move(segments), std::move(speech)};
 }
 
 void SendMediaFile(const PlaybackContext& context, const std::shared_ptr<TaskSet>& tasks,
@@ -279,6 +319,7 @@ void AddPlaybackRoutes(HttpRouter& router, const PlaybackContext& context) {
   const auto tasks = std::make_shared<TaskSet>(context.scheduler);
   WorkerPool& worker_pool = context.worker_pool;
   router.AddRoute("POST", "/v1/recordings/{id}/links", std::bind_front(CreateLink, context));
+  AddTrackRoutes(router, context);
   const auto add_route = [&](std::string_view path, const HttpRouter::Handler& handler) {
     router.AddRoute("GET", fmt::format("/v1/recordings/{{id}}/hls/{}", path), handler);
     router.AddRoute("GET", fmt::format("/v1/playback/{{id}}/{{token}}/{}", path),

@@ -52,6 +52,7 @@ json::object ToJson(const RecordingTimeline& timeline) {
                                        {"end_us", ToMicroseconds(segment.end_time)},
                                        {"time_offset_us", segment.time_offset.count()},
                                        {"frame_count", segment.frame_count},
+                                       {"missing_frame_count", segment.CountMissingFrames()},
                                        {"is_frame_rate_reduced", segment.IsFrameRateReduced()},
                                        {"has_undecodable_source", segment.has_undecodable_source},
                                        {"checksum", fmt::format("{:016x}", segment.checksum)},
@@ -63,9 +64,17 @@ json::object ToJson(const RecordingTimeline& timeline) {
                                    {"end_us", ToMicroseconds(gap.end_time)},
                                    {"reason", GetName(gap.reason)}});
   }
+  json::array speech_gaps;
+  for (const SpeechGap& gap : timeline.speech_gaps) {
+    speech_gaps.emplace_back(json::object{{"start_us", ToMicroseconds(gap.start_time)},
+                                          {"end_us", ToMicroseconds(gap.end_time)},
+                                          {"reason", GetName(gap.reason)},
+                                          {"edge_node", ToInteger(gap.edge_node)}});
+  }
   json::object object = ToJson(timeline.summary);
   object["segments"] = std::move(segments);
   object["gaps"] = std::move(gaps);
+  object["speech_gaps"] = std::move(speech_gaps);
   return object;
 }
 
@@ -73,16 +82,19 @@ json::object ToJson(const VerificationReport& report) {
   json::array copy_counts;
   uint64_t intact_copy_count = 0;
   for (const auto& [index, copy_count] : report.intact_copy_counts) {
+    if (index >= kFirstTrackSegmentIndex) break;
     copy_counts.emplace_back(json::object{{"index", index}, {"intact_copies", copy_count}});
     intact_copy_count += copy_count;
   }
+  const size_t segment_count = copy_counts.size();
   return {{"recording_id", report.recording_id},
           {"health", GetName(report.health)},
           {"is_intact",
            !report.intact_copy_counts.empty() && report.health != RecordingHealth::kNotSaving &&
                report.unrecovered_ledger_count == 0 &&
                report.corrupt_copy_count + report.missing_copy_count + report.unreachable_copy_count == 0},
-          {"segment_count", report.intact_copy_counts.size()},
+          {"segment_count", segment_count},
+          {"track_segment_count", report.intact_copy_counts.size() - segment_count},
           {"intact_copies", intact_copy_count},
           {"corrupt_copies", report.corrupt_copy_count},
           {"missing_copies", report.missing_copy_count},

@@ -7,9 +7,11 @@
 
 #include "gateway/api/playback_routes.h"
 #include "pipeline/audio/audio_codec.h"
+#include "recording/model/messages.h"
+#include "recording/model/segment_assembler.h"
 #include "recording/playback/playlist.h"
 #include "testing/fake_cluster/fake_cluster.h"
-#include "testing/known_issue.h"
+#include "testing/premixed_segment.h"
 
 namespace ronde {
 namespace {
@@ -137,7 +139,7 @@ TEST_F(RecordingRoutesTest, PlaysSegmentThatTurnsOutCorruptAsGap) {
   EXPECT_EQ(SendRequest("GET", target + "?strict").status, 500);
 }
 
-class LateAudioTest : public RecordingRoutesTest {
+class StalledSpeechTest : public RecordingRoutesTest {
  protected:
   CaptureTime GetCaptureTime() {
     return CaptureTime(cluster.GetNode(0).host.GetWallTime().time_since_epoch());
@@ -152,13 +154,19 @@ class LateAudioTest : public RecordingRoutesTest {
       world.RunFor(33'333us);
     }
   }
-  // Writes 4 s of speech that ended `age` ago, in packets that all differ.
-  void WriteLateSpeech(RecordingSink& sink, TimeDelta age = {}) {
+  // Schedules 5 s of speech in packets that all differ, of which the last 4 s arrive at once.
+  void ScheduleSpeech(TimeDelta delay) {
+    speech_sink->SetRecording(id);
     const auto encoder = CreateAudioEncoder(Codec::kOpus, 48'000);
-    for (int index = 0; index < 200; ++index) {
+    for (int index = 0; index < 250; ++index) {
       payloads.push_back(encoder->EncodePacket(GenerateTone(400 + index, 10, 48'000)));
-      sink.WriteLateAudio(GetCaptureTime() - age - 4s + index * kAudioPacketDuration,
-                          std::make_shared<Frame>(Frame{.payload = payloads.back()}));
+      const auto packet =
+          std::make_shared<Frame>(Frame{.position = {1, CaptureTime(index * kAudioPacketDuration)},
+                                        .audio_level = 10,
+                                        .payload = payloads.back()});
+      cluster.GetNode(0).host.ScheduleTask(
+          world.GetNow() + delay + (index < 50 ? index : 249) * kAudioPacketDuration,
+          [this, packet] { speech_sink->WritePacket("a/b", packet, true); });
     }
   }
   std::string ReadPlaylist() { return SendRequest("GET", "/" + id + "/hls/live.m3u8").body; }
@@ -166,6 +174,9 @@ class LateAudioTest : public RecordingRoutesTest {
     std::string file;
     for (const std::string& uri : ListPlaylistUris(ReadPlaylist()))
       file += SendRequest("GET", fmt::format("/{}/hls/{}", id, uri)).body;
+    ExpectSpeechOnceAndInOrder(file);
+  }
+  void ExpectSpeechOnceAndInOrder(const std::string& file) {
     size_t previous_offset = 0;
     for (const Bytes& payload : payloads) {
       const size_t offset = file.find(AsText(payload));
@@ -178,54 +189,92 @@ class LateAudioTest : public RecordingRoutesTest {
   const std::string id{RequestJson("POST", "", R"({"call_id": "a"})").at("recording_id").as_string()};
   uint32_t sequence = 0;
   std::vector<Bytes> payloads;
+  const std::unique_ptr<SpeechSink> speech_sink = services[0].CreateSpeechSink();
 };
 
-TEST_F(LateAudioTest, PlaysInSegmentsThatWereAlreadySavedAndChangesNoListedUri) {
+TEST_F(StalledSpeechTest, ChangesNoUriOrFileThatLivePlayerHasFetched) {
   const auto sink = services[1].CreateWriter(id, Epoch{7}, [] {});
-  WriteFrames(*sink, 299);
-  const std::string playlist = ReadPlaylist();
-  WriteLateSpeech(*sink);
-  WriteFrames(*sink, 100);
+  ScheduleSpeech(4s);
+  std::string playlist;
+  std::map<std::string, std::string> files;
+  for (int count = 0; count < 36; ++count) {
+    WriteFrames(*sink, 15);
+    const std::string previous_playlist = std::exchange(playlist, ReadPlaylist());
+    EXPECT_THAT(playlist, testing::StartsWith(previous_playlist));
+    for (const std::string& uri : ListPlaylistUris(playlist)) {
+      if (!files.contains(uri)) files[uri] = SendRequest("GET", fmt::format("/{}/hls/{}", id, uri)).body;
+    }
+  }
+  EXPECT_GE(files.size(), 7);
   RequestJson("POST", "/" + id + "/stop");
-  EXPECT_THAT(ReadPlaylist(), testing::StartsWith(playlist));
+  for (const auto& [uri, file] : files)
+    EXPECT_TRUE(SendRequest("GET", fmt::format("/{}/hls/{}", id, uri)).body == file) << uri;
   ExpectSpeechOnceAndInOrder();
 }
 
-TEST_F(LateAudioTest, PlaysInSegmentsOfThePreviousWriterAndUpToTheStop) {
+TEST_F(StalledSpeechTest, PlaysInSegmentsOfThePreviousWriterAndUpToTheStop) {
+  ScheduleSpeech(2s);
   WriteFrames(*services[1].CreateWriter(id, Epoch{7}, [] {}), 180);
   const auto sink = services[2].CreateWriter(id, Epoch{8}, [] {});
-  WriteFrames(*sink, 30);
-  WriteLateSpeech(*sink);
+  WriteFrames(*sink, 31);
   RequestJson("POST", "/" + id + "/stop");
   ExpectSpeechOnceAndInOrder();
 }
 
-TEST_F(LateAudioTest, ChangesNoFileThatLivePlayerHasFetched) {
-  const auto sink = services[1].CreateWriter(id, Epoch{7}, [] {});
-  WriteFrames(*sink, 299);
-  const std::string target = fmt::format("/{}/hls/{}", id, ListPlaylistUris(ReadPlaylist()).back());
-  const std::string file = SendRequest("GET", target).body;
-  WriteLateSpeech(*sink);
-  RequestJson("POST", "/" + id + "/stop");
-  ExpectKnownIssue("AUDIO-5", SendRequest("GET", target).body == file);
-}
-
-TEST_F(LateAudioTest, PlaysUpToAGap) {
-  WriteFrames(*services[1].CreateWriter(id, Epoch{7}, [] {}), 180);
-  world.RunFor(500ms);
-  const auto sink = services[2].CreateWriter(id, Epoch{8}, [] {});
-  WriteLateSpeech(*sink, 500ms);
-  WriteFrames(*sink, 30);
-  RequestJson("POST", "/" + id + "/stop");
-  ExpectSpeechOnceAndInOrder();
-}
-
-TEST_F(LateAudioTest, PlaysBeforeALongGap) {
+TEST_F(StalledSpeechTest, PlaysInAGap) {
+  ScheduleSpeech(4s);
   WriteFrames(*services[1].CreateWriter(id, Epoch{7}, [] {}), 180);
   world.RunFor(7s);
-  const auto sink = services[2].CreateWriter(id, Epoch{8}, [] {});
-  WriteLateSpeech(*sink, 7s);
-  WriteFrames(*sink, 30);
+  WriteFrames(*services[2].CreateWriter(id, Epoch{8}, [] {}), 30);
+  RequestJson("POST", "/" + id + "/stop");
+  ExpectSpeechOnceAndInOrder();
+}
+
+TEST_F(StalledSpeechTest, PlaysAndHasATrackWithoutAnyVideo) {
+  ScheduleSpeech(1s);
+  world.RunFor(7s);
+  RequestJson("POST", "/" + id + "/stop");
+  ExpectSpeechOnceAndInOrder();
+  const boost::json::value tracks = RequestJson("GET", "/" + id + "/tracks").at("tracks");
+  ASSERT_EQ(tracks.as_array().size(), 1);
+  EXPECT_EQ(tracks.at(0).at("identity"), "a/b");
+  const HttpResponse track = SendRequest("GET", "/" + id + "/tracks/a%2Fb");
+  EXPECT_EQ(track.content_type, "audio/ogg");
+  ExpectSpeechOnceAndInOrder(track.body);
+  EXPECT_EQ(SendRequest("GET", "/" + id + "/tracks/a").status, 404);
+  EXPECT_EQ(SendRequest("GET", "/" + id + "/tracks?identity=a").status, 400);
+  EXPECT_EQ(SendRequest("GET", "/" + id + "/hls/gaps/g-1000-0-0-1-t-0-0-9999999/media.m4s").status, 400);
+}
+
+TEST_F(StalledSpeechTest, PlaysTheLateTrackOfRelease021InEarlierSegmentsUpToAGap) {
+  const CaptureTime start_time = GetCaptureTime();
+  SegmentAssembler assembler;
+  for (uint32_t index = 0; index < 210; ++index) {
+    std::ignore = assembler.AddFrame(std::make_shared<Frame>(
+        Frame{.position = {0, start_time + index * 33'333us + (index < 180 ? 0s : 7s)},
+              .sequence = index,
+              .is_keyframe = index % 60 == 0,
+              .payload = {'a', 'b'}}));
+  }
+  std::vector<Segment> segments;
+  for (assembler.FlushSegment(); assembler.GetOldestSegment(); assembler.RemoveOldestSegment())
+    segments.push_back(*assembler.GetOldestSegment());
+  const auto encoder = CreateAudioEncoder(Codec::kOpus, 48'000);
+  TimedPackets late_packets;
+  for (int index = 0; index < 200; ++index)
+    late_packets[start_time + 2s + index * kAudioPacketDuration] =
+        payloads.emplace_back(encoder->EncodePacket(GenerateTone(400 + index, 10, 48'000)));
+  AddPremixedAudio({}, late_packets, segments);
+  Ledger ledger{.epoch = Epoch{7}, .state = LedgerState::kFinished};
+  ledger.ExtendFragments({0, static_cast<uint32_t>(segments.size()), {NodeId{0}}});
+  for (const Segment& segment : segments)
+    cluster.GetNode(1).messenger->Call(NodeId{0}, CopySegmentRequest{{id, Epoch{7}}, segment}, 1s,
+                                       [](const auto&) {});
+  const auto update = services[0].UpdateRecord(id, [&](RecordingRecord& record) {
+    record.ledgers = {ledger};
+    return RecordingCatalog::Change::kWrite;
+  });
+  world.RunFor(14s);
   RequestJson("POST", "/" + id + "/stop");
   ExpectSpeechOnceAndInOrder();
 }

@@ -8,4 +8,8 @@ namespace ronde {
 using AudioPacketCount = std::chrono::duration<int64_t, std::ratio<1, 50>>;
 inline constexpr TimeDelta kAudioPacketDuration = AudioPacketCount(1);
 
+// Quieter audio, in -dBov, is background noise or a pause. A higher value keeps softer speech, and decodes
+// and encodes in calls whose microphones only pick up noise.
+constexpr bool IsSpeechLevel(int level) { return level <= 55; }
+
 }  // namespace ronde

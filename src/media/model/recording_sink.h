@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <string>
 
 #include "media/model/frame.h"
 
@@ -9,7 +10,7 @@ namespace ronde {
 // A longer interval between two frames is a gap in the recording, and the second must be a keyframe. A lower
 // value would mark a busy encoder's skipped pictures too, and add a keyframe for each.
 inline constexpr TimeDelta kMaxRecordedFrameInterval = 150ms;
-// How far in the past late audio can be: the longest burst that `AudioIngress` admits.
+// The longest stall of an uplink that loses no speech: the longest burst that `AudioIngress` admits.
 inline constexpr TimeDelta kMaxAudioLateness = 5s;
 
 // Where the encoder of a composite writes one epoch of a recording. Destroying the sink finishes it: the
@@ -29,18 +30,25 @@ class RecordingSink {
   // The composite had input, or a request of its controller, at `time`. It outlives both, so its frames do
   // not show that anybody is in the call.
   virtual void MarkActivity(Timestamp time) = 0;
-  // Takes the Opus packets of the call's mix in order. `time` is on the composite's timeline.
-  virtual void WriteAudio(CaptureTime time, const FramePointer& packet) = 0;
-  // Takes a speaker's Opus packet that missed the mix of `time`. It is saved with the segment in progress,
-  // and playback adds it to the mix, also to that of an earlier segment or epoch.
-  virtual void WriteLateAudio(CaptureTime time, const FramePointer& packet) = 0;
-  // Takes a speaker's Opus packet that waits in a backlog for the mix of `time`. It is saved, as late audio,
-  // only if this node fails before that time.
-  virtual void ReplicateQueuedAudio(CaptureTime time, const Frame& packet) = 0;
   // Saves the frames so far. The next keyframe continues the recording, and the time until then is no fault.
   virtual void SuspendWriting() = 0;
-  // `callback` runs if the recording's stop finishes the sink before its owner does, and may still write.
-  virtual void SetFinishCallback(std::function<void()> callback) = 0;
+};
+
+// Where an edge writes the microphones of one call. Destroying the sink finishes its track ledger.
+class SpeechSink {
+ public:
+  virtual ~SpeechSink() = default;
+
+  // Names the call's active recording, if it has one. Until the first call, packets are held.
+  virtual void SetRecording(const std::optional<std::string>& recording_id) = 0;
+  // The call may be recorded. An open track ledger continues, and otherwise packets are held until
+  // `SetRecording`.
+  virtual void AwaitRecording() = 0;
+  // Takes every packet that has passed the mute check, on its arrival. `is_selected` is true if it is sent to
+  // the listeners. Never blocks.
+  virtual void WritePacket(const std::string& identity, const FramePointer& packet, bool is_selected) = 0;
+  // The edge has discarded a packet, because it cannot tell whether its speaker is muted.
+  virtual void MarkDroppedPacket() = 0;
 };
 
 }  // namespace ronde

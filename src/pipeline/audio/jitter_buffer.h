@@ -8,10 +8,6 @@
 
 namespace ronde {
 
-// Quieter audio, in -dBov, is background noise or a pause. A higher value keeps softer speech, and decodes
-// and encodes in calls whose microphones only pick up noise.
-constexpr bool IsSpeechLevel(int level) { return level <= 55; }
-
 // Assigns one source's packets to the ticks of a mixer's clock, which are kAudioPacketDuration apart.
 //
 // A packet that misses its tick takes the next one and delays those after it, so the delay grows to the

@@ -27,24 +27,21 @@ TimeDelta GetFrameInterval(const VideoFormat& format) {
 
 }  // namespace
 
-Compositor::Compositor(const RenditionEnvironment& environment, Messenger& messenger, RenditionOutput& output)
+Compositor::Compositor(const RenditionEnvironment& environment, RenditionOutput& output)
     : environment_(environment),
       output_(output),
       format_(output.GetKey().GetFormat()),
       clock_offset_(environment.scheduler.GetWallTime().time_since_epoch() -
                     environment.scheduler.GetNow().time_since_epoch()),
       tick_time_(environment.scheduler.GetNow()),
-      frame_timer_(environment.scheduler, [this] { HandleTick(); }),
-      recording_audio_(environment, messenger, output, clock_offset_) {
+      frame_timer_(environment.scheduler, [this] { HandleTick(); }) {
   output.SetCallbacks({.on_ready = [this] { ComposeDuePicture(); },
                        .on_position_reported =
                            [this](FramePosition position) {
                              // Any client can report the present, which must not move the timeline.
                              if (position.capture_time > GetCaptureTime(environment_.scheduler.GetNow()))
                                AdvanceClock(position);
-                           },
-                       .flush_recording_audio = [this] { recording_audio_.FlushPackets(); },
-                       .on_frame_recorded = [this] { recording_audio_.ReportProgress(); }});
+                           }});
   frame_timer_.StartPeriodic(GetFrameInterval(format_));
 }
 
@@ -62,7 +59,6 @@ void Compositor::HandleTick() {
 void Compositor::SetContent(const StartRenditionRequest& request) {
   is_recording_ = request.overlay.is_recording;
   has_recording_fault_ = request.overlay.has_recording_fault;
-  recording_audio_.SetLocations(request.call_id, request.audio_locations);
   const std::vector<Rectangle> cells =
       ComputeTileCells(request.layout, request.tiles, format_, request.overlay.name_tiles.size());
   const auto get_name = [&](ParticipantId participant_id) {
@@ -119,7 +115,6 @@ void Compositor::ContinueAfter(const ProducerProgress& progress) {
   catch_up_deadline_ = environment_.scheduler.GetNow() + kCatchUpTimeout;
   const FramePosition position = progress.position;
   AdvanceClock(position);
-  recording_audio_.ContinueAfter(progress.audio);
   continuation_time_ = position.capture_time + GetFrameInterval(format_) - 2 * kCompositeTimePeriod;
 }
 
@@ -194,7 +189,6 @@ void Compositor::ComposeDuePicture() {
   output_.MarkUndecodableSource(last_capture_time_,
                                 error_time ? std::optional(GetCaptureTime(*error_time)) : std::nullopt);
   picture.scene.tiles.insert(picture.scene.tiles.end(), name_tiles_.begin(), name_tiles_.end());
-  recording_audio_.StartWriting();
   output_.MarkRecordingActivity(GetLastInputTime());
   output_.EncodePicture(std::move(picture));
 }

@@ -3,7 +3,6 @@
 #include <map>
 
 #include "pipeline/encoding/picture_producer.h"
-#include "pipeline/encoding/recording_audio.h"
 #include "pipeline/encoding/rendition_output.h"
 #include "pipeline/encoding/tile_state.h"
 
@@ -14,18 +13,12 @@ namespace ronde {
 class Compositor : public PictureProducer {
  public:
   // The arguments outlive this object.
-  Compositor(const RenditionEnvironment& environment, Messenger& messenger, RenditionOutput& output);
+  Compositor(const RenditionEnvironment& environment, RenditionOutput& output);
 
   void SetContent(const StartRenditionRequest& request) override;
-  Timestamp GetLastInputTime() const override {
-    return std::max(last_input_time_, recording_audio_.GetLastInputTime());
-  }
+  Timestamp GetLastInputTime() const override { return last_input_time_; }
   bool HasAllInputs() const override;
   std::map<SourceId, FramePosition> GetTilePositions() const override;
-  std::optional<AudioProgress> ReleaseAudio() override { return recording_audio_.ReleaseSpeakers(); }
-  void HandleAudioOffer(const OfferStalledAudioMessage& offer) override {
-    recording_audio_.HandleOffer(offer);
-  }
   void ContinueAfter(const ProducerProgress& progress) override;
   // See HideFrozenTileMessage.
   void HideFrozenTile(SourceId source, TimeDelta capture_time);
@@ -79,7 +72,6 @@ class Compositor : public PictureProducer {
   bool is_picture_due_ = false;
   Timestamp tick_time_;  // When the latest tick of `frame_timer_` was due.
   Timer frame_timer_;
-  RecordingAudio recording_audio_;
 };
 
 }  // namespace ronde

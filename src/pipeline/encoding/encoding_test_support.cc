@@ -21,19 +21,6 @@ class TestSink : public RecordingSink {
   }
   void SuspendWriting() override {}
   void MarkActivity(Timestamp) override {}
-  void WriteAudio(CaptureTime time, const FramePointer& packet) override {
-    recording_.audio.emplace_back(time, packet);
-  }
-  void WriteLateAudio(CaptureTime time, const FramePointer& packet) override {
-    WriteAudio(time, packet);
-    recording_.late_audio.push_back(packet);
-  }
-  void ReplicateQueuedAudio(CaptureTime time, const Frame& packet) override {
-    recording_.queued_audio.emplace_back(time, packet);
-  }
-  void SetFinishCallback(std::function<void()> callback) override {
-    recording_.on_finish = std::move(callback);
-  }
 
  private:
   TestRecording& recording_;

@@ -56,10 +56,6 @@ struct TestRecording {
   std::string recording_id;
   Epoch epoch{};
   std::vector<FramePointer> frames;
-  std::vector<std::pair<CaptureTime, FramePointer>> audio;
-  std::vector<FramePointer> late_audio;  // Also in `audio`.
-  std::vector<std::pair<CaptureTime, Frame>> queued_audio;
-  std::function<void()> on_finish;
   std::optional<CaptureTime> undecodable_time;
   bool is_finished = false;
 };

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "pipeline/encoding/rendition_messages.h"
-#include "pipeline/encoding/stalled_audio_messages.h"
 
 namespace ronde {
 
@@ -17,9 +16,6 @@ class PictureProducer {
   // True once each source has delivered a decodable frame.
   virtual bool HasAllInputs() const = 0;
   virtual std::map<SourceId, FramePosition> GetTilePositions() const { return {}; }
-  // Writes all audio that has arrived to the recording, before a handover.
-  virtual std::optional<AudioProgress> ReleaseAudio() { return std::nullopt; }
-  virtual void HandleAudioOffer(const OfferStalledAudioMessage&) {}
   // Continues the stream of a predecessor.
   virtual void ContinueAfter(const ProducerProgress& progress) = 0;
 };

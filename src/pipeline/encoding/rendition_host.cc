@@ -71,7 +71,6 @@ RenditionHost::RenditionHost(RenditionEnvironment environment, Messenger& messen
                           [this](const RenditionId& id) { return renditions_.contains(id); }),
       ownership_sweeper_(environment_.scheduler, metadata_store, environment_.membership,
                          environment_.counters),
-      stalled_audio_store_(environment_, messenger, metadata_store),
       idle_timer_(environment_.scheduler, [this] { StopIdleRenditions(); }),
       start_handler_(messenger.RegisterRequestHandler<StartRenditionRequest>(
           std::bind_front(&RenditionHost::HandleStartRequest, this))),
@@ -83,13 +82,6 @@ RenditionHost::RenditionHost(RenditionEnvironment environment, Messenger& messen
           })),
       release_handler_(messenger.RegisterRequestHandler<ReleaseRenditionRequest>(
           std::bind_front(&RenditionHost::ScheduleRelease, this))),
-      audio_offer_handler_(messenger.RegisterHandler<OfferStalledAudioMessage>(
-          [this](const NodeIdentity& sender, const OfferStalledAudioMessage& offer) {
-            if (!CheckSender(sender)) return;
-            for (const auto& [id, rendition] : renditions_) {
-              if (rendition->IsRunning()) rendition->producer->HandleAudioOffer(offer);
-            }
-          })),
       hide_tile_handler_(messenger.RegisterHandler<HideFrozenTileMessage>(
           [this](const NodeIdentity&, const HideFrozenTileMessage& message) { HideFrozenTile(message); })) {
   idle_timer_.StartPeriodic(kIdleCheckInterval);
@@ -205,8 +197,7 @@ void RenditionHost::HandleReleaseRequest(
     return responder(std::optional<ProducerProgress>());
   std::optional<ProducerProgress> progress;
   if (const std::optional<FramePosition> position = entry->second->output->GetLastPosition())
-    progress = {*position, entry->second->producer->GetTilePositions(),
-                entry->second->producer->ReleaseAudio()};
+    progress = {*position, entry->second->producer->GetTilePositions()};
   RemoveRendition(id, StartRenditionResponse{.outcome = StartOutcome::kNoSlot});
   environment_.counters.Increment("encoding_handovers");
   responder(progress);
@@ -281,7 +272,7 @@ void RenditionHost::CreateProducer(const RenditionId& id) {
   Rendition& rendition = *renditions_.at(id);
   rendition.output = std::make_unique<RenditionOutput>(environment_, id.call_id, id.key);
   if (id.key.IsComposite()) {
-    rendition.producer = std::make_unique<Compositor>(environment_, messenger_, *rendition.output);
+    rendition.producer = std::make_unique<Compositor>(environment_, *rendition.output);
   } else {
     rendition.producer = std::make_unique<Transcoder>(environment_, *rendition.output);
   }

@@ -10,7 +10,6 @@
 #include "pipeline/encoding/ownership_sweeper.h"
 #include "pipeline/encoding/rendition_environment.h"
 #include "pipeline/encoding/rendition_messages.h"
-#include "pipeline/encoding/stalled_audio_store.h"
 
 namespace ronde {
 
@@ -80,7 +79,6 @@ class RenditionHost {
   Messenger& messenger_;
   OwnershipRegistry ownership_registry_;
   OwnershipSweeper ownership_sweeper_;
-  StalledAudioStore stalled_audio_store_;
   // Each entry holds one slot.
   std::map<RenditionId, std::unique_ptr<Rendition>> renditions_;
   Timer idle_timer_;
@@ -88,7 +86,6 @@ class RenditionHost {
   Registration resume_handler_;
   Registration stop_handler_;
   Registration release_handler_;
-  Registration audio_offer_handler_;
   Registration hide_tile_handler_;
   CallbackGuard guard_;
 };

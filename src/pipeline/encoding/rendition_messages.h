@@ -44,7 +44,7 @@ struct StartRenditionRequest {
   CompositeOverlay overlay;
   // The recording that an H.264 composite feeds.
   std::optional<std::string> recording_id;
-  // The audio of the call, for the recording.
+  // Names the edges that can confirm that the recorded call has participants.
   std::vector<StreamLocation> audio_locations;
   // A request with a lower version than the previous one from the same node only refreshes.
   uint64_t version = 0;
@@ -105,22 +105,12 @@ struct HideFrozenTileMessage {
   RONDE_SERIALIZE(call_id, key, source, capture_time)
 };
 
-// A speaker's last packet in a recording.
-struct SpeakerProgress {
-  FramePosition position;
-  CaptureTime time;  // On the composite's timeline.
-
-  RONDE_SERIALIZE(position, time)
-};
-using AudioProgress = std::map<ParticipantId, SpeakerProgress>;
-
 // Where a rendition's successor continues.
 struct ProducerProgress {
   FramePosition position;                            // Of the last frame.
   std::map<SourceId, FramePosition> tile_positions;  // Of a composite: the newest frame of each source.
-  std::optional<AudioProgress> audio;                // Of a composite, unless its node runs 0.2.0.
 
-  RONDE_SERIALIZE(position, tile_positions, audio)
+  RONDE_SERIALIZE(position, tile_positions)
 };
 
 // From a successor to the owner. Stops the rendition if it runs under `epoch`, and answers with the position

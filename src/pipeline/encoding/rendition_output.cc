@@ -55,7 +55,6 @@ void RenditionOutput::SetRecording(const std::optional<std::string>& recording_i
   if (!KeepsSuspendedWriter(recording_id, keeps_writer)) suspended_recording_.reset();
   if (recording_id == recording_id_) return;
   const std::optional<std::string> previous_id = std::exchange(recording_id_, recording_id);
-  FlushRecordingAudio();
   if (!recording_id && keeps_writer) {
     recording_sink_->SuspendWriting();
     suspended_recording_ = {*previous_id, std::move(recording_sink_), environment_.scheduler.GetNow()};
@@ -66,17 +65,12 @@ void RenditionOutput::SetRecording(const std::optional<std::string>& recording_i
                         ? std::move(std::exchange(suspended_recording_, std::nullopt)->sink)
                         : environment_.create_recording_sink(*recording_id, GetLocation().epoch,
                                                              [this] { RequestKeyframe(); });
-  recording_sink_->SetFinishCallback([this] { FlushRecordingAudio(); });
   needs_keyframe_ = true;
 }
 
 bool RenditionOutput::KeepsSuspendedWriter(const std::optional<std::string>& recording_id,
                                            bool keeps_writer) const {
   return suspended_recording_ && (recording_id ? recording_id == suspended_recording_->id : keeps_writer);
-}
-
-void RenditionOutput::FlushRecordingAudio() {
-  if (recording_sink_ && callbacks_.flush_recording_audio) callbacks_.flush_recording_audio();
 }
 
 void RenditionOutput::EncodePicture(Picture picture) {
@@ -144,7 +138,6 @@ void RenditionOutput::WriteFrame(const FramePointer& frame) {
   // The recording comes first: local subscribers are served inside `SendFrame`, which takes time in which the
   // lease could end.
   if (recording_sink_) recording_sink_->WriteFrame(frame);
-  if (recording_sink_ && callbacks_.on_frame_recorded) callbacks_.on_frame_recorded();
   publication_->SendFrame(frame);
 }
 

@@ -13,10 +13,6 @@ struct RenditionOutputCallbacks {
   std::function<void()> on_keyframe_request;
   // A subscriber has seen `position` from another writer.
   std::function<void(FramePosition position)> on_position_reported;
-  // The recording ends, and takes its remaining audio.
-  std::function<void()> flush_recording_audio;
-  // The recording has taken a frame, and with it the late audio so far.
-  std::function<void()> on_frame_recorded;
 };
 
 struct SuspendedRecording {
@@ -57,15 +53,6 @@ class RenditionOutput {
   void MarkRecordingActivity(Timestamp time) {
     if (recording_sink_) recording_sink_->MarkActivity(time);
   }
-  void WriteRecordingAudio(CaptureTime time, const FramePointer& packet) {
-    if (recording_sink_) recording_sink_->WriteAudio(time, packet);
-  }
-  void WriteLateRecordingAudio(CaptureTime time, const FramePointer& packet) {
-    if (recording_sink_) recording_sink_->WriteLateAudio(time, packet);
-  }
-  void ReplicateQueuedAudio(CaptureTime time, const Frame& packet) {
-    if (recording_sink_) recording_sink_->ReplicateQueuedAudio(time, packet);
-  }
   // Call when a source is withdrawn, so that no later subscriber gets a picture with it.
   void ClearCache() {
     if (publication_) publication_->ClearCache();
@@ -86,7 +73,6 @@ class RenditionOutput {
 
  private:
   void WriteFrame(const FramePointer& frame);
-  void FlushRecordingAudio();
   void ReportRateChange();
 
   const RenditionEnvironment& environment_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <span>
 #include <utility>
 
 namespace ronde {
@@ -88,6 +89,44 @@ Ledger* RecordingRecord::FindLedger(const LedgerId& ledger_id) {
   return &ledgers[ledger_id.number];
 }
 
+std::optional<uint32_t> RecordingRecord::FindLastCompositeNumber(uint32_t end_number) const {
+  for (uint32_t number = std::min<size_t>(end_number, ledgers.size()); number > 0; --number) {
+    if (!ledgers[number - 1].IsTrack()) return number - 1;
+  }
+  return std::nullopt;
+}
+
+const Ledger* RecordingRecord::FindLastCompositeLedger() const {
+  const std::optional<uint32_t> number = FindLastCompositeNumber();
+  return number ? &ledgers[*number] : nullptr;
+}
+
+size_t RecordingRecord::CountOpenCompositeLedgers(uint32_t end_number) const {
+  return std::ranges::count_if(
+      std::span(ledgers).first(std::min<size_t>(end_number, ledgers.size())),
+      [](const Ledger& ledger) { return !ledger.IsTrack() && ledger.state == LedgerState::kOpen; });
+}
+
+uint64_t RecordingRecord::GetFirstSegmentIndex(uint32_t number) const {
+  if (ledgers.at(number).IsTrack()) return kFirstTrackSegmentIndex + uint64_t{number} * kMaxLedgerSegments;
+  const uint64_t composite_count =
+      std::ranges::count(std::span(ledgers).first(number), false, &Ledger::IsTrack);
+  return composite_count * kMaxLedgerSegments;
+}
+
+std::optional<uint32_t> RecordingRecord::FindLedgerNumber(uint64_t segment_index) const {
+  if (segment_index >= kFirstTrackSegmentIndex) {
+    const uint64_t number = (segment_index - kFirstTrackSegmentIndex) / kMaxLedgerSegments;
+    if (number < ledgers.size() && ledgers[number].IsTrack()) return number;
+    return std::nullopt;
+  }
+  uint64_t remaining_count = segment_index / kMaxLedgerSegments;
+  for (uint32_t number = 0; number < ledgers.size(); ++number) {
+    if (!ledgers[number].IsTrack() && remaining_count-- == 0) return number;
+  }
+  return std::nullopt;
+}
+
 RecordingState RecordingRecord::GetState() const {
   if (!stop_time) return RecordingState::kRecording;
   return std::ranges::all_of(ledgers, &Ledger::IsClosed) ? RecordingState::kStopped
@@ -134,6 +173,7 @@ bool RecordingRecord::MarkMissingEncoder(WallTime refusal_start_time, WallTime r
   if (deletion_time || (stop_time && *stop_time <= refusal_start_time)) return false;
   bool has_changed = false;
   for (Ledger& ledger : std::views::reverse(ledgers)) {
+    if (ledger.IsTrack()) continue;
     // After a ledger in any other state, the timeline has a gap already.
     const bool is_markable = ledger.state == LedgerState::kOpen ||
                              (ledger.state == LedgerState::kFinished && !ledger.PrecedesRefusal());
@@ -143,8 +183,8 @@ bool RecordingRecord::MarkMissingEncoder(WallTime refusal_start_time, WallTime r
     }
     if (ledger.open_time <= refusal_start_time) break;
   }
-  // Release 0.2.0 knows only this mark.
-  if (stop_time || (!ledgers.empty() && !ledgers.back().PrecedesRefusal())) return has_changed;
+  const Ledger* last_ledger = FindLastCompositeLedger();
+  if (stop_time || (last_ledger != nullptr && !last_ledger->PrecedesRefusal())) return has_changed;
   ledgers.push_back({.state = LedgerState::kNoEncoder, .open_time = refusal_start_time});
   return true;
 }

@@ -11,12 +11,17 @@ namespace ronde {
 
 inline constexpr size_t kReplicaCount = 3;
 
-// The IDs of one recording are ordered as their writers succeeded each other.
+// The epoch of every track ledger, to which one edge appends the speech of its participants. Track ledgers
+// are written concurrently, and neither supersede nor are superseded by another ledger.
+inline constexpr Epoch kTrackEpoch{UINT64_MAX};
+
+// The IDs of one recording's composite ledgers are ordered as their writers succeeded each other.
 struct LedgerId {
   RecordingId recording_id;
   Epoch epoch{};
   uint32_t number = 0;  // The index in `RecordingRecord::ledgers`.
 
+  bool IsTrack() const { return epoch == kTrackEpoch; }
   auto operator<=>(const LedgerId&) const = default;
   RONDE_SERIALIZE(recording_id, epoch, number)
 };
@@ -49,6 +54,7 @@ struct Ledger {
   uint64_t writer_sequence = 0;
   WallTime open_time;
   // The end of the last frame that the writer was given, saved or not. Set only in kFinished.
+  // Of a track ledger: the end of the speech that belongs to the recording, or that a failure can have lost.
   std::optional<CaptureTime> end_time;
   // Consecutive from index 0.
   std::vector<Fragment> fragments;
@@ -69,8 +75,11 @@ struct Ledger {
   std::optional<WallTime> last_activity_time;
   // While a tile's source could not be decoded: half-open, in order, and without an end while that lasts.
   std::vector<std::pair<CaptureTime, std::optional<CaptureTime>>> undecodable_intervals;
+  // False before release 0.3.0, whose composite segments hold the call's audio mix.
+  bool has_separate_audio = false;
   Bytes unknown_fields;
 
+  bool IsTrack() const { return epoch == kTrackEpoch; }
   // True if its writer did not close it.
   bool HasFailed() const { return state == LedgerState::kRecovering || state == LedgerState::kRecovered; }
   bool IsClosed() const { return state != LedgerState::kOpen && state != LedgerState::kRecovering; }
@@ -103,7 +112,7 @@ struct Ledger {
 
   RONDE_SERIALIZE(epoch, state, writer, writer_sequence, open_time, end_time, fragments, write_set,
                   has_dropped_frames, recovery_start_time, fenced_nodes, has_end_answer, refusal_time,
-                  last_activity_time, undecodable_intervals)
+                  last_activity_time, undecodable_intervals, has_separate_audio)
 };
 
 // The call of an active recording is empty. The recording stops at `deadline`, unless its meeting continues.
@@ -176,6 +185,14 @@ struct RecordingRecord {
   }
   // Returns null if the record does not contain `ledger_id`.
   Ledger* FindLedger(const LedgerId& ledger_id);
+  // Returns the number of the last ledger before `end_number` that is not a track ledger.
+  std::optional<uint32_t> FindLastCompositeNumber(uint32_t end_number = UINT32_MAX) const;
+  const Ledger* FindLastCompositeLedger() const;
+  // Counts those before `end_number`.
+  size_t CountOpenCompositeLedgers(uint32_t end_number = UINT32_MAX) const;
+  // Returns the index in the recording of the first segment of ledger `number`: see kMaxLedgerSegments.
+  uint64_t GetFirstSegmentIndex(uint32_t number) const;
+  std::optional<uint32_t> FindLedgerNumber(uint64_t segment_index) const;
   RecordingState GetState() const;
   // Whether the record is active, and has not been compared with its copies since the restore of
   // `generation`.

@@ -128,7 +128,6 @@ struct QueryWriterRequest {
 };
 
 // To the call's controller, which cannot write a fault to the record while the metadata store is full.
-// Release 0.2.0 has no handler.
 struct QuerySaveFaultRequest {
   static constexpr MessageType kType{"recording.query_save_fault", Lane::kControl};
   using Response = std::optional<SaveFault>;

@@ -3,6 +3,7 @@
 #include <array>
 #include <cmath>
 #include <span>
+#include <utility>
 
 #include "media/model/rendition.h"
 
@@ -46,11 +47,15 @@ std::string_view GetName(RecordingHealth health) {
   return FindName(kNames, health);
 }
 
+uint32_t TimelineSegment::CountMissingFrames() const {
+  const int64_t expected_count =
+      std::llround(ToSeconds(end_time - start_time) * kMainComposite.GetFormat().frame_rate);
+  return static_cast<uint32_t>(std::max<int64_t>(0, expected_count - frame_count));
+}
+
 bool TimelineSegment::IsFrameRateReduced() const {
-  const int frame_rate = kMainComposite.GetFormat().frame_rate;
-  const TimeDelta duration = end_time - start_time;
-  return std::llround(ToSeconds(duration) * frame_rate) - frame_count >
-         GetMaxMissingFrameCount(frame_rate, duration);
+  return std::cmp_greater(CountMissingFrames(), GetMaxMissingFrameCount(kMainComposite.GetFormat().frame_rate,
+                                                                        end_time - start_time));
 }
 
 }  // namespace ronde

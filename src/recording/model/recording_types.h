@@ -11,9 +11,11 @@
 
 namespace ronde {
 
-// Segment `n` of ledger `l` has the index `l * kMaxLedgerSegments + n` in its recording. An index therefore
-// never changes, even if the length of an earlier ledger is not yet known.
+// Segment `n` of the `l`th composite ledger has the index `l * kMaxLedgerSegments + n` in its recording. An
+// index therefore never changes, even if the length of an earlier ledger is not yet known.
 inline constexpr uint32_t kMaxLedgerSegments = 1'000'000;
+// Likewise for the track ledger with the number `l`, plus this.
+inline constexpr uint64_t kFirstTrackSegmentIndex = 1'000'000'000'000;
 
 enum class RecordingState : uint8_t { kRecording, kStopping, kStopped };
 
@@ -72,9 +74,8 @@ struct UploadedCopy {
   uint64_t segment_count = 0;
   uint64_t lost_segment_count = 0;
   TimeDelta duration{};
-  TimeDelta lost_duration{};  // Of the gaps other than kNoVideo.
-  // Release 0.2.0 neither sets nor keeps it, so `ObjectIndex::includes_late_audio` decides if it is false.
-  bool includes_late_audio = false;
+  TimeDelta lost_duration{};         // Of the gaps other than kNoVideo.
+  bool includes_late_audio = false;  // Only release 0.2.1 sets it, and nothing reads it.
 
   RONDE_SERIALIZE(attempt, time, location, byte_count, sha256, segment_count, lost_segment_count, duration,
                   lost_duration, includes_late_audio)
@@ -161,6 +162,10 @@ struct TimelineSegment {
   bool has_earlier_audio = false;  // See SegmentInfo.
   bool has_undecodable_source = false;
 
+  bool has_separate_audio = false;  // See Ledger.
+
+  // The frames that the composite's frame rate calls for and that the segment lacks.
+  uint32_t CountMissingFrames() const;
   bool IsFrameRateReduced() const;
 };
 
@@ -172,6 +177,14 @@ struct TimelineGap {
   bool is_pending = false;
 };
 
+// An interval in which speech of the participants on `edge_node` may be missing.
+struct SpeechGap {
+  CaptureTime start_time;
+  CaptureTime end_time;
+  GapReason reason = GapReason::kWriterFailed;
+  NodeId edge_node{};
+};
+
 // Segments and gaps are each sorted by time, and together cover one interval without overlap.
 struct RecordingTimeline {
   RecordingSummary summary;
@@ -181,6 +194,16 @@ struct RecordingTimeline {
   uint64_t unreachable_segment_count = 0;
   // The gaps hold an unknown number of further ones: see `Ledger::IsEndUnknown`.
   bool has_unreachable_ledger = false;
+  // Sorted by start time. They can overlap each other, the segments and the gaps.
+  std::vector<SpeechGap> speech_gaps;
+  // The readable segments of the track ledgers.
+  std::vector<uint64_t> track_segment_indexes;
+  // Only speech from this time on can still be saved.
+  CaptureTime speech_end_time = CaptureTime::max();
+  // True if any ledger is of release 0.3.0 or later.
+  bool has_separate_audio = false;
+
+  size_t CountReadableSegments() const { return segments.size() + track_segment_indexes.size(); }
 };
 
 // What reading a timeline does if no node that stores some segment answers.

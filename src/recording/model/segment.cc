@@ -11,8 +11,7 @@ namespace ronde {
 namespace {
 
 constexpr uint8_t kFormatVersion = 1;
-// A segment with late audio is padded with zeros to a multiple of this size. A replica of 0.2.0 preserves
-// that marker, and would drop a new field of SegmentInfo.
+// Release 0.2.1 padded a segment with late audio to a multiple of this size.
 constexpr size_t kEarlierAudioAlignment = 4096;
 
 struct SegmentBody {
@@ -35,13 +34,10 @@ void SegmentTrack::AddSample(CaptureTime time, ByteView payload, bool is_keyfram
   AppendBytes(payloads, payload);
 }
 
-Segment EncodeSegment(std::span<const FramePointer> frames, CaptureTime end_time, SegmentAudio audio) {
+Segment EncodeSegment(std::span<const FramePointer> frames, CaptureTime end_time) {
   RONDE_CHECK(!frames.empty() && frames.front()->is_keyframe);
-  const bool has_late_audio = !audio.late_tracks.empty();
   SegmentBody body;
   body.tracks.resize(1);
-  std::ranges::move(audio.late_tracks, std::back_inserter(body.tracks));
-  body.tracks.push_back(std::move(audio.mix));
   SegmentTrack& video = body.tracks.front();
   size_t payload_size = 0;
   for (const FramePointer& frame : frames) payload_size += frame->payload.size();
@@ -49,8 +45,6 @@ Segment EncodeSegment(std::span<const FramePointer> frames, CaptureTime end_time
   for (const FramePointer& frame : frames)
     video.AddSample(frame->position.capture_time, frame->payload, frame->is_keyframe);
   Bytes data = SegmentLayout::Serialize(body);
-  if (has_late_audio)
-    data.resize((data.size() + kEarlierAudioAlignment - 1) / kEarlierAudioAlignment * kEarlierAudioAlignment);
   const SegmentInfo info{.size = static_cast<uint32_t>(data.size()),
                          .start_time = video.samples.front().time,
                          .end_time = end_time,

@@ -17,7 +17,7 @@ struct SegmentInfo {
   uint32_t frame_count = 0;
   bool follows_dropped_frames = false;
   uint64_t checksum = 0;        // Of `Segment::data`.
-  uint64_t video_checksum = 0;  // Of the Annex B stream.
+  uint64_t video_checksum = 0;  // Of the Annex B stream. See track_segment.h for a track ledger.
   // The frames are those that an earlier ledger's writer left unsaved, and have its epoch and timeline.
   bool is_from_predecessor = false;
   // With `is_from_predecessor`, the number of ledgers between that writer's and this one.
@@ -55,23 +55,17 @@ struct SegmentTrack {
   RONDE_SERIALIZE(codec, samples, payloads)
 };
 
-// A segment holds the audio from this long before its start to this long before its end, so that completing
-// it never waits for a packet. If no segment follows at once, it also holds the audio up to its end.
+// A segment of a release before 0.3.0 holds the audio mix from this long before its start to this long before
+// its end. If no segment follows at once, it also holds the audio up to its end.
 inline constexpr TimeDelta kSegmentAudioLag = 120ms;
-
-struct SegmentAudio {
-  SegmentTrack mix{Codec::kOpus};
-  // Packets that playback adds to the mix, by speaker. They can precede the segment by kMaxAudioLateness plus
-  // the gaps between, and follow the last segment of a ledger.
-  std::vector<SegmentTrack> late_tracks;
-};
 
 // `frames` are H.264 access units in order, of which the first is a keyframe. Leaves the segment's position
 // in its ledger (`index`, `file_offset` and `follows_dropped_frames`) to the caller.
-Segment EncodeSegment(std::span<const FramePointer> frames, CaptureTime end_time, SegmentAudio audio = {});
+Segment EncodeSegment(std::span<const FramePointer> frames, CaptureTime end_time);
 
-// Returns the tracks in a segment's `data`. The first is the video, which has at least one sample. The last
-// is the mix, unless the video is the only one, and the late tracks are between the two.
+// Returns the tracks in a composite segment's `data`. The first is the video, which has at least one sample.
+// Before release 0.3.0, the last is the mix. Between the two are the late tracks: packets that playback adds
+// to the mix, also to that of the segments up to kMaxAudioLateness earlier.
 Result<std::vector<SegmentTrack>> DecodeTracks(ByteView data);
 // Returns the H.264 Annex B stream in a segment's `data`.
 Result<Bytes> ExtractVideo(ByteView data);

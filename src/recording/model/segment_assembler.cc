@@ -30,13 +30,12 @@ bool SegmentAssembler::AddFrame(const FramePointer& frame) {
     const bool is_consecutive = frame->sequence == previous_frame_->sequence + 1;
     const bool is_full = frame_bytes_ >= kMaxSegmentBytes;
     if (!is_consecutive || time - previous_frame_->position.capture_time > kMaxRecordedFrameInterval) {
-      CompleteSegment(std::min(*GetEndTime(), time),
-                      frame->is_keyframe && time <= *GetEndTime() ? Successor::kSegment : Successor::kGap);
+      CompleteSegment(std::min(*GetEndTime(), time));
       has_dropped_frames_ |= !is_consecutive;
       has_lost_frames_ |= !is_consecutive;
     } else if (is_full ||
                (frame->is_keyframe && time - frames_.front()->position.capture_time >= kMinSegmentDuration)) {
-      CompleteSegment(time, frame->is_keyframe ? Successor::kSegment : Successor::kGap);
+      CompleteSegment(time);
     }
   }
 
@@ -63,12 +62,12 @@ bool SegmentAssembler::AddFrame(const FramePointer& frame) {
 
 void SegmentAssembler::MarkMissingFrames() {
   if (!previous_frame_) return;
-  if (!frames_.empty()) CompleteSegment(*GetEndTime(), Successor::kGap);
+  if (!frames_.empty()) CompleteSegment(*GetEndTime());
   DropFrames(0);
 }
 
 void SegmentAssembler::FlushSegment() {
-  if (!frames_.empty()) CompleteSegment(*GetEndTime(), Successor::kNone);
+  if (!frames_.empty()) CompleteSegment(*GetEndTime());
 }
 
 std::shared_ptr<const Segment> SegmentAssembler::GetOldestSegment() const {
@@ -85,15 +84,26 @@ std::optional<CaptureTime> SegmentAssembler::GetEndTime() const {
   return previous_frame_->position.capture_time + kFrameDuration;
 }
 
-void SegmentAssembler::CompleteSegment(CaptureTime end_time, Successor successor) {
-  if (queued_bytes_ + frame_bytes_ > kMaxQueuedBytes || next_index_ == kMaxLedgerSegments) {
+bool SegmentAssembler::HasCapacity(size_t byte_count) const {
+  return queued_bytes_ + byte_count <= kMaxQueuedBytes && next_index_ < kMaxLedgerSegments;
+}
+
+bool SegmentAssembler::AddSegment(Segment segment) {
+  if (!HasCapacity(segment.data.size())) {
+    DropFrames(0);
+    return false;
+  }
+  segment.info.follows_dropped_frames |= std::exchange(has_dropped_frames_, false);
+  has_lost_frames_ |= segment.info.follows_dropped_frames;
+  QueueSegment(std::move(segment));
+  return true;
+}
+
+void SegmentAssembler::CompleteSegment(CaptureTime end_time) {
+  if (!HasCapacity(frame_bytes_)) {
     DropFrames(frames_.size());
   } else {
-    Segment segment = EncodeSegment(
-        frames_, end_time,
-        audio_.TakeAudio(frames_.front()->position.capture_time - kSegmentAudioLag,
-                         successor == Successor::kSegment ? end_time - kSegmentAudioLag : end_time,
-                         successor == Successor::kNone));
+    Segment segment = EncodeSegment(frames_, end_time);
     if (last_activity_time_) AppendIdleTrailer(*last_activity_time_, segment);
     segment.info.follows_dropped_frames = std::exchange(has_dropped_frames_, false);
     QueueSegment(std::move(segment));

@@ -4,7 +4,6 @@
 #include <optional>
 #include <vector>
 
-#include "recording/model/audio_buffer.h"
 #include "recording/model/segment.h"
 
 namespace ronde {
@@ -18,17 +17,14 @@ class SegmentAssembler {
 
   // Returns true if the caller should request a keyframe.
   [[nodiscard]] bool AddFrame(const FramePointer& frame);
-  void AddAudio(CaptureTime time, const FramePointer& packet) { audio_.AddPacket(time, packet); }
-  // See `AudioBuffer::AddLatePacket`.
-  [[nodiscard]] bool AddLateAudio(CaptureTime time, const FramePointer& packet) {
-    return audio_.AddLatePacket(time, packet);
-  }
   // See `RecordingSink::MarkActivity`.
   void SetLastActivityTime(std::optional<CaptureTime> time) { last_activity_time_ = time; }
   // The encoder has failed to produce the frames before the next one. Does nothing before the first frame.
   void MarkMissingFrames();
-  // Completes the last segment, which takes all remaining audio.
+  // Completes the last segment.
   void FlushSegment();
+  // Queues a complete segment of a track ledger. Returns false if it is dropped.
+  bool AddSegment(Segment segment);
 
   // Puts `segments` first in the ledger. No segment may have been removed yet.
   void PrependSegments(std::vector<Segment> segments);
@@ -45,15 +41,12 @@ class SegmentAssembler {
   bool HasLostFrames() const { return has_lost_frames_ || !queue_.empty(); }
 
  private:
-  // What follows a segment in its ledger.
-  enum class Successor : uint8_t { kSegment, kGap, kNone };
-
-  void CompleteSegment(CaptureTime end_time, Successor successor);
+  void CompleteSegment(CaptureTime end_time);
+  bool HasCapacity(size_t byte_count) const;
   void QueueSegment(Segment segment);
   void DropFrames(size_t frame_count);
 
   std::vector<FramePointer> frames_;
-  AudioBuffer audio_;
   size_t frame_bytes_ = 0;
   FramePointer previous_frame_;
   std::optional<CaptureTime> keyframe_request_time_;

@@ -15,10 +15,7 @@ void AppendIdleTrailer(CaptureTime last_activity_time, Segment& segment) {
   SegmentInfo& info = segment.info;
   const TimeDelta idle_duration = info.end_time - last_activity_time;
   if (idle_duration < kMinIdleDuration) return;
-  const bool has_earlier_audio = info.MayHaveEarlierAudio();
   info.size += kTrailerSize;
-  while (has_earlier_audio && !info.MayHaveEarlierAudio()) ++info.size;
-  segment.data.resize(info.size - kTrailerSize);
   AppendBigEndian(segment.data, static_cast<uint32_t>(idle_duration / 1ms));
   AppendBigEndian(segment.data, ComputeHash(segment.data));
   info.checksum = ComputeHash(segment.data);

@@ -9,7 +9,7 @@
 
 namespace ronde {
 
-// Does nothing if `last_activity_time` is close to the end of `segment`. Keeps `MayHaveEarlierAudio` true.
+// Does nothing if `last_activity_time` is close to the end of `segment`.
 void AppendIdleTrailer(CaptureTime last_activity_time, Segment& segment);
 // Returns the time from the last activity to the end of the segment, or zero if `data` has no trailer.
 TimeDelta ReadIdleDuration(ByteView data);

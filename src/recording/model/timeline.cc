@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "media/model/recording_sink.h"
+#include "recording/model/track_timeline.h"
 
 namespace ronde {
 namespace {
@@ -11,19 +12,19 @@ namespace {
 constexpr TimeDelta kMinGapDuration = 1ms;
 // An ordinary start takes a connection setup and a placement, which is not a gap.
 constexpr TimeDelta kMaxStartDelay = 1500ms;
-// The most by which the time of a request may precede the first frame without a gap.
+// The most by which the time of a request may precede the first frame, or the end of the speech, without a
+// gap.
 constexpr TimeDelta kMaxRequestDelay = 500ms;
-
-// A composite's capture time starts at the cluster clock's wall time.
-CaptureTime ToCaptureTime(WallTime time) { return CaptureTime(time.time_since_epoch()); }
 
 class TimelineBuilder {
  public:
   explicit TimelineBuilder(RecordingTimeline& timeline) : timeline_(timeline) {}
 
-  void AppendLedger(uint64_t number, const Ledger& ledger, const LedgerListing& listing) {
+  void AppendLedger(const Ledger& ledger, const LedgerListing& listing) {
+    const uint64_t first_index = writers_.size() * kMaxLedgerSegments;
     const CaptureTime open_time = ToCaptureTime(ledger.open_time);
     const std::optional<TimeDelta>& offset = writers_.emplace_back(Writer{ledger.epoch}).offset;
+    const bool has_separate_audio = timeline_.has_separate_audio;
     bool is_tail_missing = false;
     for (const Fragment& fragment : ledger.fragments) {
       for (uint32_t index = fragment.begin_index; index < fragment.end_index; ++index) {
@@ -47,10 +48,10 @@ class TimelineBuilder {
         if (info.follows_dropped_frames) BeginGap(GapReason::kNotSaved, open_time);
         EndGap(info.start_time + *segment_offset);
         end_time_ = info.end_time + *segment_offset;
-        timeline_.segments.push_back({number * kMaxLedgerSegments + index, writer.epoch,
-                                      info.start_time + *segment_offset, *end_time_, *segment_offset,
-                                      info.frame_count, info.video_checksum, fragment.nodes,
-                                      info.MayHaveEarlierAudio()});
+        timeline_.segments.push_back({first_index + index, writer.epoch, info.start_time + *segment_offset,
+                                      *end_time_, *segment_offset, info.frame_count, info.video_checksum,
+                                      fragment.nodes, !has_separate_audio && info.MayHaveEarlierAudio()});
+        timeline_.segments.back().has_separate_audio = has_separate_audio;
         timeline_.segments.back().has_undecodable_source =
             std::ranges::any_of(ledger.undecodable_intervals, [&](const auto& interval) {
               return interval.first < info.end_time &&
@@ -165,7 +166,7 @@ class TimelineBuilder {
   std::optional<CaptureTime> end_time_;  // Of the last entry.
   std::optional<GapReason> gap_reason_;  // Of the gap that starts at `end_time_`.
   bool is_gap_pending_ = false;
-  std::vector<Writer> writers_;  // One per ledger.
+  std::vector<Writer> writers_;  // One per composite ledger.
 };
 
 // The controller writes `video_start_time` when it starts the composite. If the stop came first, the call may
@@ -174,18 +175,28 @@ void MarkMissingStart(const RecordingRecord& record, RecordingTimeline& timeline
   if (!record.video_start_time && !record.stop_time) return;
   const CaptureTime video_start_time =
       ToCaptureTime(record.video_start_time.value_or(record.meeting_time.value_or(record.start_time)));
-  CaptureTime first_time = CaptureTime::max();
-  if (!timeline.segments.empty()) first_time = timeline.segments.front().start_time;
-  if (!timeline.gaps.empty()) first_time = std::min(first_time, timeline.gaps.front().start_time);
+  const CaptureTime first_time = GetStartTime(timeline);
   if (first_time == CaptureTime::max() || first_time - video_start_time <= kMaxStartDelay) return;
   timeline.gaps.insert(
       timeline.gaps.begin(),
       {video_start_time, first_time, record.video_start_time ? GapReason::kNoEncoder : GapReason::kNoVideo});
 }
 
+// Playback starts with the first entry, so speech that is earlier needs a gap.
+void MarkEarlySpeech(const RecordingRecord& record, RecordingTimeline& timeline) {
+  const CaptureTime first_time = GetStartTime(timeline);
+  CaptureTime speech_time = first_time;
+  for (const Ledger& ledger : record.ledgers) {
+    if (ledger.IsTrack()) speech_time = std::min(speech_time, ToCaptureTime(ledger.open_time));
+  }
+  if (first_time != CaptureTime::max() && first_time - speech_time > kMaxRequestDelay)
+    timeline.gaps.insert(timeline.gaps.begin(), {speech_time, first_time, GapReason::kNoVideo});
+}
+
 bool HasFaultGap(const RecordingRecord& record) {
-  if (record.video_start_time && !record.ledgers.empty() &&
-      record.ledgers.front().open_time - *record.video_start_time > kMaxStartDelay)
+  const auto first_ledger = std::ranges::find(record.ledgers, false, &Ledger::IsTrack);
+  if (record.video_start_time && first_ledger != record.ledgers.end() &&
+      first_ledger->open_time - *record.video_start_time > kMaxStartDelay)
     return true;
   return std::ranges::any_of(record.ledgers, [](const Ledger& ledger) {
     return ledger.has_dropped_frames || !ledger.undecodable_intervals.empty() || ledger.PrecedesRefusal() ||
@@ -205,14 +216,21 @@ RecordingHealth ComputeHealth(const RecordingRecord& record, std::span<const Nod
 // The listing is newer than the record, whose loss is that of the last repair.
 void UpdateHealth(RecordingTimeline& timeline) {
   RecordingHealth& health = timeline.summary.health;
-  for (const TimelineGap& gap : timeline.gaps) {
+  const auto add_gap = [&](const auto& gap) {
     if (gap.reason == GapReason::kNoReadableCopy) health = std::max(health, RecordingHealth::kDamaged);
     if (gap.reason == GapReason::kUnreachable) health = std::max(health, RecordingHealth::kUnreachable);
     if (gap.reason != GapReason::kNoVideo) health = std::max(health, RecordingHealth::kIncomplete);
-  }
+  };
+  for (const TimelineGap& gap : timeline.gaps) add_gap(gap);
+  for (const SpeechGap& gap : timeline.speech_gaps) add_gap(gap);
 }
 
 }  // namespace
+
+CaptureTime GetStartTime(const RecordingTimeline& timeline) {
+  return std::min(timeline.segments.empty() ? CaptureTime::max() : timeline.segments.front().start_time,
+                  timeline.gaps.empty() ? CaptureTime::max() : timeline.gaps.front().start_time);
+}
 
 RecordingHealth ComputeCopyHealth(const RecordingRecord& record, std::span<const NodeRecord> live_nodes) {
   if (record.lost_segment_count > 0) return RecordingHealth::kDamaged;
@@ -246,6 +264,7 @@ RecordingSummary CreateSummary(const RecordingId& recording_id, const RecordingR
   if (record.stop_time) summary.stop_reason = record.stop_reason;
   if (record.upload) summary.uploaded_copy = record.upload->copy;
   for (const Ledger& ledger : record.ledgers) {
+    if (ledger.IsTrack()) continue;
     if (ledger.state == LedgerState::kOpen) summary.writer_node = ledger.writer.id;
     if (!ledger.fragments.empty()) summary.replicas = ledger.fragments.back().nodes;
     if (!ledger.IsClosed() && !ledger.write_set.empty()) summary.replicas = GetNodeIds(ledger.write_set);
@@ -257,19 +276,29 @@ RecordingTimeline CreateTimeline(RecordingSummary summary, const RecordingRecord
                                  const std::vector<LedgerListing>& listings, WallTime now) {
   RecordingTimeline timeline{.summary = std::move(summary)};
   TimelineBuilder builder(timeline);
-  for (size_t number = 0; number < record.ledgers.size(); ++number) {
-    builder.AppendLedger(number, record.ledgers[number], listings.at(number));
+  // A speaker's backlog can end after the stop.
+  CaptureTime end_time = ToCaptureTime(record.stop_time.value_or(now));
+  for (uint32_t number = 0; number < record.ledgers.size(); ++number) {
+    const Ledger& ledger = record.ledgers[number];
+    timeline.has_separate_audio |= ledger.has_separate_audio || ledger.IsTrack();
+    if (ledger.IsTrack()) {
+      const CaptureTime speech_end_time = AddTrackLedger(record, number, listings.at(number), now, timeline);
+      if (speech_end_time > end_time + kMaxRequestDelay) end_time = speech_end_time;
+    } else {
+      builder.AppendLedger(ledger, listings.at(number));
+    }
   }
-  if (record.GetState() == RecordingState::kStopped) {
-    builder.MarkMissingEnd(ToCaptureTime(record.start_time), ToCaptureTime(*record.stop_time));
-  }
+  std::ranges::stable_sort(timeline.speech_gaps, {}, &SpeechGap::start_time);
+  if (record.GetState() == RecordingState::kStopped)
+    builder.MarkMissingEnd(ToCaptureTime(record.start_time), end_time);
   if (record.save_fault) {
     builder.BeginGap(
         record.save_fault == SaveFault::kNoEncoder ? GapReason::kNoEncoder : GapReason::kNotSaved,
         ToCaptureTime(record.video_start_time.value_or(record.start_time)));
   }
-  builder.EndPendingGap(ToCaptureTime(record.stop_time.value_or(now)));
+  builder.EndPendingGap(end_time);
   MarkMissingStart(record, timeline);
+  MarkEarlySpeech(record, timeline);
   UpdateHealth(timeline);
   return timeline;
 }

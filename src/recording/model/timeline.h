@@ -8,6 +8,12 @@
 
 namespace ronde {
 
+// The capture times of a composite and of a track ledger start at the cluster clock's wall time.
+constexpr CaptureTime ToCaptureTime(WallTime time) { return CaptureTime(time.time_since_epoch()); }
+
+// The speakers of a failed edge have resumed on another one this long after the failure was detected.
+inline constexpr TimeDelta kSpeakerResumeDuration = 3s;
+
 // The segments of one ledger that some replica listed, by index.
 using SegmentListing = std::map<uint32_t, SegmentInfo>;
 
@@ -29,5 +35,8 @@ RecordingSummary CreateSummary(const RecordingId& recording_id, const RecordingR
 // ledger. `now` ends a gap at the end of an active recording.
 RecordingTimeline CreateTimeline(RecordingSummary summary, const RecordingRecord& record,
                                  const std::vector<LedgerListing>& listings, WallTime now);
+
+// Returns the start of the first segment or gap, or the maximum if there is none.
+CaptureTime GetStartTime(const RecordingTimeline& timeline);
 
 }  // namespace ronde

@@ -6,7 +6,7 @@
 
 namespace ronde {
 
-// Adds the late tracks of segments to the audio of one fragment.
+// Adds the late tracks of segments that release 0.2.1 wrote to the audio of one fragment.
 class LateAudioMixer {
  public:
   // `tracks` are those of a segment. `origin` is the time on its timeline at which playback starts.

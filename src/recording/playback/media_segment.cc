@@ -10,6 +10,7 @@
 #include "media/video_codec/label.h"
 #include "recording/playback/late_audio.h"
 #include "recording/playback/mp4_writer.h"
+#include "recording/playback/speech_mixer.h"
 
 namespace ronde {
 namespace {
@@ -55,19 +56,6 @@ TimeDelta GetAudioEndTime(std::span<const SegmentTrack> tracks, CaptureTime orig
   return std::min(audio_end_time, GetAudioTime(end_time + kSegmentAudioLag));
 }
 
-// The fragment has no video samples yet.
-Mp4Fragment CreateSilentFragment(TimeDelta start_time, std::optional<TimeDelta> audio_start_time,
-                                 TimeDelta audio_end_time, TickRange video_ticks) {
-  if (!audio_start_time) audio_start_time = GetAudioTime(start_time);
-  // It comes from a URI, and must not determine the size of the response.
-  audio_start_time = std::max(*audio_start_time, GetAudioTime(start_time - kSegmentAudioLag));
-  const size_t packet_count = std::max(0us, audio_end_time - *audio_start_time) / kAudioPacketDuration;
-  return {.sequence_number = static_cast<uint32_t>(start_time / 1ms + 1),
-          .video_end_time = video_ticks.end,
-          .audio_start_time = *audio_start_time,
-          .audio_packets = std::vector<ByteView>(packet_count, kOpusSilence)};
-}
-
 // The first frame gets the first tick, and each other one the free tick nearest to its time.
 void AddVideo(const SegmentTrack& track, CaptureTime origin, TickRange ticks, Mp4Fragment& fragment) {
   ByteReader payloads(track.payloads);
@@ -93,48 +81,42 @@ void AddAudio(const SegmentTrack& track, CaptureTime origin, Mp4Fragment& fragme
   }
 }
 
-TimeDelta FindAudioStartTime(const AudioPredecessor& predecessor, const Segment& segment) {
-  const Result<std::vector<SegmentTrack>> tracks = DecodeTracks(segment.data);
-  if (!tracks) return GetAudioTime(predecessor.previous_end_time);
-  return GetAudioEndTime(*tracks, segment.info.start_time - predecessor.start_time,
-                         predecessor.previous_end_time);
-}
-
 // `start_time` is that of `segment` on the playback timeline.
 void AddLateTracks(const Segment& segment, TimeDelta start_time, LateAudioMixer& mixer) {
   if (const Result<std::vector<SegmentTrack>> tracks = DecodeTracks(segment.data))
     mixer.AddTracks(*tracks, segment.info.start_time - start_time);
 }
 
-Result<Bytes> ConvertSegment(const Segment& segment, TimeDelta start_time, TickRange video_ticks,
-                             std::optional<TimeDelta> audio_start_time, LateAudioMixer late_audio) {
-  const Result<std::vector<SegmentTrack>> tracks = DecodeTracks(segment.data);
-  if (!tracks) return tracks.GetError();
-  const int64_t tick_count = (video_ticks.end - video_ticks.begin).count();
-  if (const int64_t frame_count = std::ssize(tracks->front().samples); tick_count < frame_count) {
+// `tracks` are those of the entry's segment, if it has one. `origin` is the capture time of playback time
+// zero.
+Status AddPictures(const PlaylistEntry& entry, std::span<const SegmentTrack> tracks, CaptureTime origin,
+                   Mp4Fragment& fragment) {
+  const TickRange ticks = entry.video_ticks;
+  if (tracks.empty()) {
+    for (VideoTicks tick = ticks.begin; tick < ticks.end; tick += kGapFrameInterval)
+      fragment.video_samples.push_back({tick, GetGapKeyframe(fragment.video_samples.size()), true});
+    return kOk;
+  }
+  const int64_t tick_count = (ticks.end - ticks.begin).count();
+  if (const int64_t frame_count = std::ssize(tracks.front().samples); tick_count < frame_count) {
     return Error{
         ErrorCode::kInvalidArgument,
         fmt::format("tick_count={} is less than the segment's frame_count={}", tick_count, frame_count)};
   }
-  const CaptureTime origin = segment.info.start_time - start_time;
-  Mp4Fragment fragment =
-      CreateSilentFragment(start_time, audio_start_time,
-                           GetAudioEndTime(*tracks, origin, segment.info.end_time - origin), video_ticks);
-  AddVideo(tracks->front(), origin, video_ticks, fragment);
-  if (tracks->back().codec == Codec::kOpus) AddAudio(tracks->back(), origin, fragment);
-  late_audio.AddTracks(*tracks, origin);
-  late_audio.MixIntoFragment(fragment);
-  return WriteMp4MediaSegment(fragment);
+  AddVideo(tracks.front(), origin, ticks, fragment);
+  return kOk;
 }
 
-Bytes CreateGapSegment(TimeDelta start_time, TimeDelta duration, TickRange video_ticks,
-                       std::optional<TimeDelta> audio_start_time, LateAudioMixer late_audio) {
-  Mp4Fragment fragment =
-      CreateSilentFragment(start_time, audio_start_time, GetAudioTime(start_time + duration), video_ticks);
-  for (VideoTicks tick = video_ticks.begin; tick < video_ticks.end; tick += kGapFrameInterval)
-    fragment.video_samples.push_back({tick, GetGapKeyframe(fragment.video_samples.size()), true});
-  late_audio.MixIntoFragment(fragment, start_time);
-  return WriteMp4MediaSegment(fragment);
+TimeDelta FindAudioStartTime(const PlaylistEntry& entry, const std::map<uint64_t, Segment>& segments) {
+  const std::optional<AudioPredecessor>& predecessor = entry.audio_predecessor;
+  if (!predecessor) return entry.speech ? entry.speech->begin : GetAudioTime(entry.start_time);
+  const Segment& segment = segments.at(predecessor->segment_index);
+  const Result<std::vector<SegmentTrack>> tracks = DecodeTracks(segment.data);
+  const TimeDelta time = tracks ? GetAudioEndTime(*tracks, segment.info.start_time - predecessor->start_time,
+                                                  predecessor->previous_end_time)
+                                : GetAudioTime(predecessor->previous_end_time);
+  // It comes from a URI, and must not determine the size of the response.
+  return std::max(time, GetAudioTime(entry.start_time - kSegmentAudioLag));
 }
 
 }  // namespace
@@ -149,21 +131,49 @@ std::vector<uint64_t> ListSourceSegments(const PlaylistEntry& entry) {
   return indexes;
 }
 
-Result<Bytes> CreateMediaSegment(const PlaylistEntry& entry, const std::map<uint64_t, Segment>& segments) {
-  std::optional<TimeDelta> audio_start_time;
+std::optional<SpeechQuery> CreateSpeechQuery(const PlaylistEntry& entry) {
+  const std::optional<SpeechRange>& range = entry.speech;
+  if (!range) return std::nullopt;
+  return SpeechQuery{
+      .start_time = range->origin + range->begin - kSpeechLookback,
+      .end_time = range->origin + range->end + kSpeechLookahead,
+      .unreachable = range->is_partial ? UnreachableSegments::kMarkAsGap : UnreachableSegments::kFail};
+}
+
+Result<Bytes> CreateMediaSegment(const PlaylistEntry& entry, const std::map<uint64_t, Segment>& segments,
+                                 const SpeechTracks& speech) {
   LateAudioMixer late_audio;
-  if (const auto& predecessor = entry.audio_predecessor) {
-    audio_start_time = FindAudioStartTime(*predecessor, segments.at(predecessor->segment_index));
+  if (const auto& predecessor = entry.audio_predecessor)
     AddLateTracks(segments.at(predecessor->segment_index), predecessor->start_time, late_audio);
-  }
   for (const LateAudioSource& source : entry.late_audio_sources)
     AddLateTracks(segments.at(source.segment_index), source.start_time, late_audio);
-  if (!entry.segment_index || segments.at(*entry.segment_index).data.empty()) {
-    return CreateGapSegment(entry.start_time, entry.duration, entry.video_ticks, audio_start_time,
-                            std::move(late_audio));
+  std::vector<SegmentTrack> tracks;
+  CaptureTime origin;
+  TimeDelta audio_end_time = GetAudioTime(entry.start_time + entry.duration);
+  if (entry.segment_index && !segments.at(*entry.segment_index).data.empty()) {
+    const Segment& segment = segments.at(*entry.segment_index);
+    Result<std::vector<SegmentTrack>> decoded_tracks = DecodeTracks(segment.data);
+    if (!decoded_tracks) return decoded_tracks.GetError();
+    tracks = *std::move(decoded_tracks);
+    origin = segment.info.start_time - entry.start_time;
+    audio_end_time = GetAudioEndTime(tracks, origin, segment.info.end_time - origin);
+    late_audio.AddTracks(tracks, origin);
   }
-  return ConvertSegment(segments.at(*entry.segment_index), entry.start_time, entry.video_ticks,
-                        audio_start_time, std::move(late_audio));
+  if (entry.speech) audio_end_time = entry.speech->end;
+
+  Mp4Fragment fragment{.sequence_number = static_cast<uint32_t>(entry.start_time / 1ms + 1),
+                       .video_end_time = entry.video_ticks.end,
+                       .audio_start_time = FindAudioStartTime(entry, segments)};
+  if (const Status status = AddPictures(entry, tracks, origin, fragment); !status) return status.GetError();
+  const size_t packet_count =
+      std::max(0us, audio_end_time - fragment.audio_start_time) / kAudioPacketDuration;
+  std::vector<Bytes> mix;
+  if (entry.speech) mix = MixSpeech(speech, entry.speech->origin + fragment.audio_start_time, packet_count);
+  fragment.audio_packets.assign(mix.begin(), mix.end());
+  fragment.audio_packets.resize(packet_count, kOpusSilence);
+  if (!tracks.empty() && tracks.back().codec == Codec::kOpus) AddAudio(tracks.back(), origin, fragment);
+  late_audio.MixIntoFragment(fragment, tracks.empty() ? entry.start_time : TimeDelta::max());
+  return WriteMp4MediaSegment(fragment);
 }
 
 }  // namespace ronde

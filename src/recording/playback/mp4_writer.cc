@@ -1,5 +1,7 @@
 #include "recording/playback/mp4_writer.h"
 
+#include <algorithm>
+
 #include "base/check.h"
 #include "media/model/audio_packet.h"
 #include "rtc/rtp/h264_syntax.h"
@@ -215,7 +217,60 @@ size_t WriteTrackFragment(BoxWriter& writer, const TrackRun& run) {
   return data_offset_position;
 }
 
+// Of `WriteMp4MediaSegment`, whose first track fragment is that of the video, if it has any.
+uint32_t ReadVideoDuration(ByteView media_segment) {
+  constexpr size_t kBytesBeforeTrackId = 44;
+  constexpr size_t kBytesBeforeSampleCount = 32;
+  ByteReader reader(media_segment);
+  reader.ReadBytes(kBytesBeforeTrackId);
+  if (reader.ReadInteger<uint32_t>() != kVideoTrack.id) return 0;
+  reader.ReadBytes(kBytesBeforeSampleCount);
+  auto sample_count = reader.ReadInteger<uint32_t>();
+  reader.ReadInteger<uint32_t>();  // The data offset.
+  uint32_t duration = 0;
+  for (; sample_count > 0 && !reader.HasFailed(); --sample_count) {
+    duration += reader.ReadInteger<uint32_t>();
+    reader.ReadInteger<uint64_t>();  // The size and the flags.
+  }
+  return duration;
+}
+
 }  // namespace
+
+Mp4SeekIndex::Mp4SeekIndex(size_t max_segment_count)
+    : segments_per_reference_(max_segment_count / UINT16_MAX + 1),
+      max_reference_count_(max_segment_count / segments_per_reference_ + 1) {}
+
+void Mp4SeekIndex::AddMediaSegment(ByteView media_segment) {
+  const uint32_t duration = ReadVideoDuration(media_segment);
+  if (references_.empty() || (references_.back().segment_count >= segments_per_reference_ &&
+                              references_.back().duration > 0 && duration > 0))
+    references_.emplace_back();
+  RONDE_CHECK(references_.size() <= max_reference_count_);
+  references_.back().size += media_segment.size();
+  references_.back().duration += duration;
+  ++references_.back().segment_count;
+}
+
+void Mp4SeekIndex::AddTrailingBytes(size_t byte_count) { references_.back().size += byte_count; }
+
+Bytes Mp4SeekIndex::WriteBoxes() const {
+  constexpr size_t kReferenceSize = 12;
+  constexpr uint32_t kStartsWithKeyframe = 0x9000'0000;
+  constexpr uint64_t kMaxReferencedSize = INT32_MAX;
+  BoxWriter writer;
+  writer.WriteBox("free",
+                  [&] { writer.WriteZeros((max_reference_count_ - references_.size()) * kReferenceSize); });
+  writer.WriteBox("sidx", [&] {
+    writer.WriteWords({0, kVideoTrack.id, kVideoTrack.timescale, /*earliest time*/ 0, /*first_offset*/ 0,
+                       static_cast<uint32_t>(references_.size())});
+    for (const Reference& reference : references_) {
+      writer.WriteWords({static_cast<uint32_t>(std::min(reference.size, kMaxReferencedSize)),
+                         reference.duration, kStartsWithKeyframe});
+    }
+  });
+  return writer.TakeOutput();
+}
 
 Bytes WriteMp4InitializationSegment(ByteView keyframe) {
   const std::optional<PictureSize> size =

@@ -37,4 +37,29 @@ struct Mp4Fragment {
 Bytes WriteMp4InitializationSegment(ByteView keyframe);
 Bytes WriteMp4MediaSegment(const Mp4Fragment& fragment);
 
+// The segment index (section 8.16.3) that follows the initialization segment of a whole file. Without it, a
+// player reads each media segment to learn the duration. Its size is known in advance, so that a writer can
+// reserve its place.
+class Mp4SeekIndex {
+ public:
+  explicit Mp4SeekIndex(size_t max_segment_count);
+
+  // Takes the next result of `WriteMp4MediaSegment`, which other boxes may follow.
+  void AddMediaSegment(ByteView media_segment);
+  // For other boxes after the last media segment. A player trusts only an index that covers the whole file.
+  void AddTrailingBytes(size_t byte_count);
+  Bytes WriteBoxes() const;
+
+ private:
+  struct Reference {
+    uint64_t size = 0;
+    uint32_t duration = 0;
+    size_t segment_count = 0;
+  };
+
+  const size_t segments_per_reference_;
+  const size_t max_reference_count_;
+  std::vector<Reference> references_;
+};
+
 }  // namespace ronde

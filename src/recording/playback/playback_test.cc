@@ -15,6 +15,8 @@
 #include "recording/playback/media_segment.h"
 #include "recording/playback/playlist.h"
 #include "recording/playback/restorable_segment.h"
+#include "testing/command_output.h"
+#include "testing/premixed_segment.h"
 
 namespace ronde {
 namespace {
@@ -23,29 +25,22 @@ namespace {
 constexpr CaptureTime kStartTime(1'799'360'001'007'123us);
 constexpr TimeDelta kFrameInterval = 33'334us;
 
-std::string RunCommand(const std::string& command) {
-  const std::unique_ptr<FILE, decltype(&pclose)> pipe(popen((command + " 2>&1").c_str(), "r"),
-                                                      pclose);  // NOLINT
-  std::string output;
-  for (int character = 0; (character = fgetc(pipe.get())) != EOF;) output += static_cast<char>(character);
-  return output;
-}
-
-// Records 50 s of jittered frames, with speech in the first and the last 10 s, and no video from 20 s to 26
-// s.
+// As release 0.2.1, records 50 s of jittered frames, with speech in the first and the last 10 s, and no video
+// from 20 s to 26 s.
 std::vector<Segment> RecordCall() {
   SyntheticVideoStream video(Codec::kH264, kMainComposite.GetFormat(), 1);
   const auto encoder = CreateAudioEncoder(Codec::kOpus, 48'000);
   SegmentAssembler assembler;
   TimeDelta audio_time{};
+  TimedPackets mix;
   for (int frame_index = 0; frame_index < 1500; ++frame_index) {
     const TimeDelta time = frame_index * kFrameInterval + (frame_index % 7 == 3 ? 30ms : 0ms);
     // The audio arrives 60 ms after the video of the same time.
     for (; audio_time + 60ms <= time; audio_time += kAudioPacketDuration) {
       const bool is_speech = audio_time < 10s || audio_time >= 40s;
       const Samples samples = GenerateTone(400, is_speech ? 10 : kSilentAudioLevel, 48'000);
-      const auto packet = std::make_shared<Frame>(Frame{.payload = encoder->EncodePacket(samples)});
-      if (is_speech) assembler.AddAudio(kStartTime + audio_time, packet);
+      const Bytes payload = encoder->EncodePacket(samples);
+      if (is_speech) mix[kStartTime + audio_time] = payload;
     }
     if (frame_index >= 600 && frame_index < 780) continue;
     auto frame =
@@ -57,6 +52,7 @@ std::vector<Segment> RecordCall() {
   std::vector<Segment> segments;
   for (; assembler.GetOldestSegment(); assembler.RemoveOldestSegment())
     segments.push_back(*assembler.GetOldestSegment());
+  AddPremixedAudio(mix, {}, segments);
   return segments;
 }
 
@@ -73,7 +69,7 @@ void WriteMp4File(const std::vector<Segment>& segments, const std::string& path)
   std::map<uint64_t, Segment> indexed_segments;
   for (const Segment& segment : segments) indexed_segments[segment.info.index] = segment;
   for (const PlaylistEntry& entry : CreatePlaylist(timeline, PlaylistKind::kSnapshot).entries)
-    file << AsText(*CreateMediaSegment(entry, indexed_segments));
+    file << AsText(*CreateMediaSegment(entry, indexed_segments, {}));
 }
 
 TEST(PlaybackTest, FfmpegDecodesSpeechSilenceAndGapAtTheirTimes) {
@@ -104,11 +100,9 @@ TEST(PlaybackTest, KeepsAudioUpToEachGapAndTheStop) {
   SyntheticVideoStream video(Codec::kH264, kMainComposite.GetFormat(), 1);
   const auto encoder = CreateAudioEncoder(Codec::kOpus, 48'000);
   SegmentAssembler assembler;
-  for (TimeDelta time = 0s; time < 3s; time += kAudioPacketDuration) {
-    assembler.AddAudio(
-        kStartTime + time,
-        std::make_shared<Frame>(Frame{.payload = encoder->EncodePacket(GenerateTone(400, 10, 48'000))}));
-  }
+  TimedPackets mix;
+  for (TimeDelta time = 0s; time < 3s; time += kAudioPacketDuration)
+    mix[kStartTime + time] = encoder->EncodePacket(GenerateTone(400, 10, 48'000));
   for (int frame_index = 0; frame_index < 90; ++frame_index) {
     if (frame_index / 30 == 1) continue;
     auto frame =
@@ -119,6 +113,7 @@ TEST(PlaybackTest, KeepsAudioUpToEachGapAndTheStop) {
   std::vector<Segment> segments;
   for (assembler.FlushSegment(); assembler.GetOldestSegment(); assembler.RemoveOldestSegment())
     segments.push_back(*assembler.GetOldestSegment());
+  AddPremixedAudio(mix, {}, segments);
   const TemporaryDirectory directory;
   const std::string path = directory.GetPath() / "call.mp4";
   WriteMp4File(segments, path);
@@ -136,12 +131,13 @@ TEST(PlaybackTest, AddsLateSpeechToTheMixOfItsTime) {
   const std::array encoders = {CreateAudioEncoder(Codec::kOpus, 48'000),
                                CreateAudioEncoder(Codec::kOpus, 48'000)};
   const auto encode_tone = [](AudioEncoder& encoder, int frequency_hz) {
-    return std::make_shared<Frame>(
-        Frame{.payload = encoder.EncodePacket(GenerateTone(frequency_hz, 15, 48'000))});
+    return encoder.EncodePacket(GenerateTone(frequency_hz, 15, 48'000));
   };
+  TimedPackets mix;
+  TimedPackets late_packets;
   SegmentAssembler assembler;
   for (TimeDelta time = 0s; time < 5s; time += kAudioPacketDuration)
-    assembler.AddAudio(kStartTime + time, encode_tone(*encoders[0], 400));
+    mix[kStartTime + time] = encode_tone(*encoders[0], 400);
   for (int frame_index = 0; frame_index < 150; ++frame_index) {
     auto frame =
         std::make_shared<Frame>(video.GenerateFrame({.source = kCompositeSource}, frame_index % 60 == 0));
@@ -149,22 +145,11 @@ TEST(PlaybackTest, AddsLateSpeechToTheMixOfItsTime) {
     std::ignore = assembler.AddFrame(frame);
   }
   for (TimeDelta time = 1s; time < 3s; time += kAudioPacketDuration)
-    ASSERT_TRUE(assembler.AddLateAudio(kStartTime + time, encode_tone(*encoders[1], 1500)));
+    late_packets[kStartTime + time] = encode_tone(*encoders[1], 1500);
   std::vector<Segment> segments;
   for (assembler.FlushSegment(); assembler.GetOldestSegment(); assembler.RemoveOldestSegment())
     segments.push_back(*assembler.GetOldestSegment());
-  // A replica of 0.2.0 stores only these fields.
-  for (auto& [info, data] : segments)
-    info = {info.index,
-            info.file_offset,
-            info.size,
-            info.start_time,
-            info.end_time,
-            info.frame_count,
-            info.follows_dropped_frames,
-            info.checksum,
-            info.video_checksum,
-            info.is_from_predecessor};
+  AddPremixedAudio(mix, late_packets, segments);
   const TemporaryDirectory directory;
   const std::string path = directory.GetPath() / "call.mp4";
   WriteMp4File(segments, path);
@@ -271,7 +256,7 @@ TEST(RestorableSegmentTest, RestoresEveryByteFromUnderThreePercentMoreData) {
   for (const Segment& segment : RecordCall()) {
     Bytes file = *CreateMediaSegment(
         {.segment_index = 0, .video_ticks = {VideoTicks(0), VideoTicks(segment.info.frame_count)}},
-        {{0, segment}});
+        {{0, segment}}, {});
     const size_t plain_size = file.size();
     ASSERT_TRUE(AppendRestorationBox(segment, file));
     EXPECT_LT(file.size(), plain_size * 103 / 100);

@@ -10,7 +10,8 @@
 
 #include "media/model/audio_packet.h"
 #include "media/model/recording_sink.h"
-#include "recording/model/segment.h"
+#include "recording/model/timeline.h"
+#include "recording/playback/speech_mixer.h"
 
 namespace ronde {
 namespace {
@@ -25,6 +26,8 @@ constexpr TimeDelta kMinEntryDuration = 1ms;
 constexpr TimeDelta kMaxTotalGapDuration = 25h;
 // Of a live playlist's files.
 constexpr TimeDelta kMinFileDuration = 1s;
+// A live playlist waits this long for an edge that does not save its speech.
+constexpr TimeDelta kMaxSpeechDelay = 3 * kMaxAudioLateness;
 constexpr std::string_view kMapPrefix = "#EXT-X-MAP:URI=\"";
 
 TimeDelta GetEndTime(const Playlist& playlist) {
@@ -107,7 +110,7 @@ std::string FormatUri(std::span<const PlaylistEntry> parts) {
     const auto [begin_tick, end_tick] = part.video_ticks;
     const std::array position = {part.start_time.count(), begin_tick.count(),
                                  (end_tick - begin_tick).count()};
-    if (parts.size() == 1 && !part.audio_predecessor) {
+    if (parts.size() == 1 && !part.audio_predecessor && !part.speech) {
       uri += fmt::format("{}/{}", content, fmt::join(position, "/"));
       break;
     }
@@ -117,13 +120,40 @@ std::string FormatUri(std::span<const PlaylistEntry> parts) {
       uri += fmt::format("-{}-{}-{}", predecessor->segment_index, predecessor->start_time.count(),
                          predecessor->previous_end_time.count());
     }
+    if (const auto& range = part.speech) {
+      uri += fmt::format("-{}-{}-{}-{}", range->is_partial ? 'p' : 't',
+                         range->origin.time_since_epoch().count(), range->begin.count(), range->end.count());
+    }
   }
   return uri + "/media.m4s";
 }
 
-CaptureTime GetStartTime(const RecordingTimeline& timeline) {
-  return std::min(timeline.segments.empty() ? CaptureTime::max() : timeline.segments.front().start_time,
-                  timeline.gaps.empty() ? CaptureTime::max() : timeline.gaps.front().start_time);
+// Applies to the entries from `begin_index` on.
+void AddSpeechRanges(const RecordingTimeline& timeline, CaptureTime origin, size_t begin_index,
+                     Playlist& playlist) {
+  for (size_t index = begin_index; index < playlist.entries.size(); ++index) {
+    PlaylistEntry& entry = playlist.entries[index];
+    SpeechRange range{origin, {}, ceil<AudioPacketCount>(entry.start_time + entry.duration)};
+    if (const PlaylistEntry* previous = index > 0 ? &entry - 1 : nullptr) {
+      range.begin = ceil<AudioPacketCount>(previous->start_time + previous->duration);
+      if (previous->speech) entry.audio_predecessor.reset();
+    }
+    range.is_partial = std::ranges::any_of(timeline.speech_gaps, [&](const SpeechGap& gap) {
+      return gap.reason == GapReason::kUnreachable &&
+             gap.start_time < origin + range.end + kSpeechLookahead &&
+             origin + range.begin - kSpeechLookback < gap.end_time;
+    });
+    entry.speech = range;
+  }
+}
+
+void WithholdIncompleteEntries(CaptureTime speech_end_time, Playlist& playlist) {
+  const TimeDelta min_time = GetEndTime(playlist) - kMaxSpeechDelay;
+  while (!playlist.entries.empty()) {
+    const std::optional<SpeechRange>& range = playlist.entries.back().speech;
+    if (!range || range->end <= min_time || range->origin + range->end <= speech_end_time) return;
+    playlist.entries.pop_back();
+  }
 }
 
 }  // namespace
@@ -149,8 +179,12 @@ Playlist CreatePlaylist(const RecordingTimeline& timeline, PlaylistKind kind) {
     start_time += ceil<AudioPacketCount>(std::max(0us, GetEndTime(playlist) - start_time));
     const bool follows_gap =
         segment.start_time != (previous != nullptr ? previous->end_time : GetStartTime(timeline));
+    size_t begin_index = playlist.entries.size();
     if (follows_gap) {
       const TimeDelta duration = AppendGap(playlist, start_time, remaining_gap_duration);
+      if (segment.has_separate_audio)
+        AddSpeechRanges(timeline, origin + omitted_duration, begin_index, playlist);
+      begin_index = playlist.entries.size();
       start_time -= duration;
       omitted_duration += duration;
     }
@@ -158,13 +192,20 @@ Playlist CreatePlaylist(const RecordingTimeline& timeline, PlaylistKind kind) {
     AppendEntry(playlist, {segment.index, start_time, segment.end_time - segment.start_time},
                 segment.frame_count,
                 !follows_gap && previous != nullptr && previous->index + 1 == segment.index);
+    if (segment.has_separate_audio)
+      AddSpeechRanges(timeline, origin + omitted_duration, begin_index, playlist);
     previous = &segment;
   }
   const bool ends_with_gap =
       !timeline.gaps.empty() &&
       (timeline.segments.empty() || timeline.gaps.back().end_time > timeline.segments.back().end_time);
-  if (playlist.has_ended && ends_with_gap)
+  if (playlist.has_ended && ends_with_gap) {
+    const size_t begin_index = playlist.entries.size();
     AppendGap(playlist, timeline.gaps.back().end_time - origin - omitted_duration, remaining_gap_duration);
+    if (timeline.has_separate_audio)
+      AddSpeechRanges(timeline, origin + omitted_duration, begin_index, playlist);
+  }
+  if (!playlist.has_ended) WithholdIncompleteEntries(timeline.speech_end_time, playlist);
   if (kind == PlaylistKind::kLive) JoinShortEntries(playlist);
   return playlist;
 }

@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "media/model/audio_packet.h"
 #include "recording/model/recording_types.h"
 #include "recording/playback/video_ticks.h"
 
@@ -27,6 +28,16 @@ struct LateAudioSource {
   TimeDelta start_time{};
 };
 
+// The part of the track ledgers that an entry plays.
+struct SpeechRange {
+  CaptureTime origin;  // The time on the recording's timeline that plays at time zero.
+  // Half-open, on the playback timeline. It starts where the audio of the previous entry ends.
+  AudioPacketCount begin{};
+  AudioPacketCount end{};
+  // The timeline has a marker for speech on nodes that do not answer.
+  bool is_partial = false;
+};
+
 // One media segment on the playback timeline, which starts at zero.
 struct PlaylistEntry {
   // Absent for a gap.
@@ -40,6 +51,8 @@ struct PlaylistEntry {
   std::vector<LateAudioSource> late_audio_sources;
   // It is in the same file as the previous entry.
   bool is_joined = false;
+  // Absent if a release before 0.3.0 recorded the entry, whose audio is then in the segments.
+  std::optional<SpeechRange> speech;
 };
 
 struct Playlist {
@@ -49,7 +62,8 @@ struct Playlist {
 };
 
 enum class PlaylistKind : uint8_t {
-  // It only grows until the recording has stopped, so it ends before a gap whose length may still change.
+  // It only grows until the recording has stopped, so it ends before a gap whose length may still change,
+  // and before speech that may still arrive.
   // Short entries are joined, because a live player starts with the last three files.
   kLive,
   // Everything that is saved now.

@@ -57,7 +57,8 @@ std::vector<ByteView> ListPieces(const std::vector<SegmentTrack>& tracks) {
 }  // namespace
 
 Status AppendRestorationBox(const Segment& segment, Bytes& media_segment) {
-  const Result<std::vector<SegmentTrack>> tracks = DecodeTracks(segment.data);
+  const Result<std::vector<SegmentTrack>> tracks =
+      media_segment.empty() ? std::vector<SegmentTrack>() : DecodeTracks(segment.data);
   if (!tracks) return tracks.GetError();
   Steps steps;
   const uint8_t* const data = segment.data.data();

@@ -9,7 +9,8 @@
 
 namespace ronde {
 
-// Appends that box to `media_segment`, which was created from `segment`.
+// Appends that box to `media_segment`, which was created from `segment`. If it is empty, as for a
+// track segment, the box holds all bytes.
 Status AppendRestorationBox(const Segment& segment, Bytes& media_segment);
 
 // Reverses it. Fails with kDataCorrupted unless the result has the checksum of `info`.

@@ -115,7 +115,8 @@ Task<bool> HealthProbe::QueryWriters(RecordingRecord& record) {
     }
     has_writers = false;
     if (saved_count.GetError().code == ErrorCode::kTimeout) unresponsive_nodes_.insert(ledger.writer.id);
-    if (saved_count.GetError().code != ErrorCode::kNotFound && !record.stop_time && !record.save_fault)
+    if (!ledger.IsTrack() && saved_count.GetError().code != ErrorCode::kNotFound && !record.stop_time &&
+        !record.save_fault)
       record.save_fault = SaveFault::kNoWriter;
   }
   MarkOverdueFlush(context_.scheduler.GetWallTime(), record);
@@ -150,7 +151,7 @@ Task<std::vector<RecordingHealth>> HealthProbe::CountCopies(const std::vector<St
   for (const auto& entry : range_indexes) {
     FindStoredRangesRequest request;
     for (const size_t index : entry.second) request.ranges.push_back(ranges[index].range);
-    calls.push_back(FindStoredRanges(context_, entry.first, std::move(request)));
+    calls.push_back(context_.CallNode(entry.first, request, kStoreTimeout));
   }
   size_t call_index = 0;
   for (const auto& entry : range_indexes) {

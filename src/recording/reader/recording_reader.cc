@@ -18,10 +18,13 @@ using Change = RecordingCatalog::Change;
 // repeats.
 constexpr int kMaxAttemptCount = 2;
 constexpr int kMaxVerificationCount = 3;
+// The ledgers of a recording share their replicas, each of which takes a limited number of requests.
+constexpr size_t kMaxConcurrentListings = 8;
 
 const Fragment* FindFragment(const RecordingRecord& record, uint64_t segment_index) {
-  if (segment_index / kMaxLedgerSegments >= record.ledgers.size()) return nullptr;
-  for (const Fragment& fragment : record.ledgers[segment_index / kMaxLedgerSegments].fragments) {
+  const std::optional<uint32_t> number = record.FindLedgerNumber(segment_index);
+  if (!number) return nullptr;
+  for (const Fragment& fragment : record.ledgers[*number].fragments) {
     if (segment_index % kMaxLedgerSegments < fragment.end_index) return &fragment;
   }
   return nullptr;
@@ -29,9 +32,8 @@ const Fragment* FindFragment(const RecordingRecord& record, uint64_t segment_ind
 
 Error CreateUnlistedError(const RecordingId& recording_id, const RecordingRecord& record,
                           uint64_t segment_index) {
-  const uint64_t number = segment_index / kMaxLedgerSegments;
-  if (number < record.ledgers.size() && record.ledgers[number].state != LedgerState::kOpen &&
-      !record.ledgers[number].IsFinal()) {
+  const std::optional<uint32_t> number = record.FindLedgerNumber(segment_index);
+  if (number && record.ledgers[*number].state != LedgerState::kOpen && !record.ledgers[*number].IsFinal()) {
     return {ErrorCode::kUnavailable,
             fmt::format("recording_id={} may have a segment with index={} on a node that does not answer",
                         recording_id, segment_index)};
@@ -40,12 +42,17 @@ Error CreateUnlistedError(const RecordingId& recording_id, const RecordingRecord
           fmt::format("recording_id={} has no saved segment with index={}", recording_id, segment_index)};
 }
 
-// Keeps `max_count` segments from `first_index` on. Returns false if unsealed ones may belong to those.
+// Keeps `max_count` composite segments from `first_index` on. Returns false if unsealed ones may belong to
+// those.
 bool TrimFragments(uint64_t first_index, uint32_t max_count, RecordingRecord& record) {
   bool is_complete = true;
-  for (uint64_t number = 0; number < record.ledgers.size(); ++number) {
-    const uint64_t min_index = first_index - std::min(first_index, number * kMaxLedgerSegments);
+  for (uint32_t number = 0; number < record.ledgers.size(); ++number) {
     std::vector<Fragment>& fragments = record.ledgers[number].fragments;
+    if (record.ledgers[number].IsTrack()) {
+      fragments.clear();
+      continue;
+    }
+    const uint64_t min_index = first_index - std::min(first_index, record.GetFirstSegmentIndex(number));
     for (Fragment& fragment : fragments) {
       fragment.begin_index =
           static_cast<uint32_t>(std::clamp<uint64_t>(min_index, fragment.begin_index, fragment.end_index));
@@ -61,14 +68,16 @@ bool TrimFragments(uint64_t first_index, uint32_t max_count, RecordingRecord& re
 }
 
 bool HasGap(const RecordingTimeline& timeline, GapReason reason) {
-  return std::ranges::count(timeline.gaps, reason, &TimelineGap::reason) > 0;
+  return std::ranges::count(timeline.gaps, reason, &TimelineGap::reason) > 0 ||
+         std::ranges::count(timeline.speech_gaps, reason, &SpeechGap::reason) > 0;
 }
 
 // True if each sealed segment of `record` is on the same nodes in `later_record`.
 bool HasSameNodes(const RecordingRecord& record, const RecordingRecord& later_record) {
-  for (uint64_t number = 0; number < record.ledgers.size(); ++number) {
+  for (uint32_t number = 0; number < record.ledgers.size(); ++number) {
     for (const Fragment& fragment : record.ledgers[number].fragments) {
-      const Fragment* later = FindFragment(later_record, number * kMaxLedgerSegments + fragment.begin_index);
+      const Fragment* later =
+          FindFragment(later_record, record.GetFirstSegmentIndex(number) + fragment.begin_index);
       if (later == nullptr || later->nodes != fragment.nodes || later->end_index < fragment.end_index)
         return false;
     }
@@ -134,18 +143,35 @@ Task<Result<RecordingTimeline>> RecordingReader::BuildTimeline(RecordingId recor
 Task<Result<RecordingTimeline>> RecordingReader::ListTimeline(RecordingId recording_id,
                                                               RecordingRecord record) {
   std::vector<LedgerListing> listings(record.ledgers.size());
-  if (record.HasDroppedReplicas()) {
-    const Status status = co_await uploaded_segments_.ListSegments(recording_id, record, listings);
+  std::vector<Task<Status>> tasks;
+  tasks.reserve(listings.size());
+  for (size_t number = 0; number < listings.size(); ++number) {
+    // The first listing loads the index of an uploaded copy for the others.
+    while (tasks.size() < std::min(listings.size(), number == 0 ? 1 : number + kMaxConcurrentListings))
+      tasks.push_back(ListLedger(recording_id, record, tasks.size(), 0, listings[tasks.size()]));
+    const Status status = co_await tasks[number];
     if (!status) co_return status.GetError();
-  }
-  for (uint32_t number = 0; number < record.ledgers.size(); ++number) {
-    const LedgerId ledger_id = record.GetLedgerId(recording_id, number);
-    for (const Fragment& fragment : record.ledgers[number].fragments) {
-      if (!fragment.nodes.empty()) co_await ListFragment(context_, ledger_id, fragment, listings[number]);
-    }
   }
   co_return CreateTimeline(CreateSummary(recording_id, record, context_.membership.GetLiveNodes()), record,
                            listings, context_.scheduler.GetWallTime());
+}
+
+Task<Status> RecordingReader::ListLedger(const RecordingId& recording_id, const RecordingRecord& record,
+                                         uint32_t number, uint32_t begin_index, LedgerListing& listing) {
+  const LedgerId ledger_id = record.GetLedgerId(recording_id, number);
+  for (const Fragment& fragment : record.ledgers[number].fragments) {
+    if (fragment.end_index <= begin_index) continue;
+    if (fragment.nodes.empty()) {
+      const Status status = co_await uploaded_segments_.ListSegments(recording_id, record, number, listing);
+      if (!status) co_return status;
+      continue;
+    }
+    const Fragment part{std::max(begin_index, fragment.begin_index), fragment.end_index, fragment.nodes};
+    co_await ListFragment(context_, ledger_id, part, listing);
+    if (listing.unreachable_fragments.contains(part.begin_index))
+      listing.unreachable_fragments.insert(fragment.begin_index);
+  }
+  co_return kOk;
 }
 
 Task<Result<std::vector<TimelineSegment>>> RecordingReader::ListSegments(RecordingId recording_id,
@@ -189,7 +215,7 @@ Task<Result<Segment>> RecordingReader::FetchSavedSegment(const RecordingId& reco
   if (fragment == nullptr) co_return CreateUnlistedError(recording_id, record, segment_index);
   if (fragment->nodes.empty())
     co_return co_await uploaded_segments_.ReadSegment(recording_id, record, segment_index);
-  const ReadSegmentRequest request{record.GetLedgerId(recording_id, segment_index / kMaxLedgerSegments),
+  const ReadSegmentRequest request{record.GetLedgerId(recording_id, *record.FindLedgerNumber(segment_index)),
                                    static_cast<uint32_t>(segment_index % kMaxLedgerSegments)};
   std::vector<NodeId> nodes = fragment->nodes;
   // The local disk is fastest. Otherwise consecutive segments come from different nodes.
@@ -226,7 +252,8 @@ Task<VerificationReport> RecordingReader::VerifyRecord(RecordingId recording_id,
     const LedgerId ledger_id = record.GetLedgerId(recording_id, number);
     for (const Fragment& fragment : ledger.fragments) {
       if (fragment.nodes.empty()) continue;
-      const bool is_intact = co_await VerifyFragment(ledger_id, fragment, report);
+      const bool is_intact =
+          co_await VerifyFragment(ledger_id, record.GetFirstSegmentIndex(number), fragment, report);
       if (!is_intact) context_.messenger.SendToMany(fragment.nodes, CheckRecordingMessage{recording_id});
     }
   }
@@ -236,9 +263,9 @@ Task<VerificationReport> RecordingReader::VerifyRecord(RecordingId recording_id,
 // Once the store has not answered, the remaining segments count as unreachable.
 Task<bool> RecordingReader::VerifyUpload(RecordingRecord record, VerificationReport& report) {
   uploaded_segments_.EvictIndex(report.recording_id, record);
-  for (uint64_t number = 0; number < record.ledgers.size(); ++number) {
+  for (uint32_t number = 0; number < record.ledgers.size(); ++number) {
     for (uint32_t index = 0; index < record.ledgers[number].GetSealedCount(); ++index) {
-      const uint64_t segment_index = number * kMaxLedgerSegments + index;
+      const uint64_t segment_index = record.GetFirstSegmentIndex(number) + index;
       if (!FindFragment(record, segment_index)->nodes.empty()) continue;
       Result<Segment> segment = Error{ErrorCode::kUnavailable};
       if (report.unreachable_copy_count == 0)
@@ -269,7 +296,7 @@ Task<bool> RecordingReader::VerifyUpload(RecordingRecord record, VerificationRep
 }
 
 // A node that does not answer once is not asked again for this fragment.
-Task<bool> RecordingReader::VerifyFragment(LedgerId ledger_id, Fragment fragment,
+Task<bool> RecordingReader::VerifyFragment(LedgerId ledger_id, uint64_t first_index, Fragment fragment,
                                            VerificationReport& report) {
   std::set<NodeId> reachable_nodes(fragment.nodes.begin(), fragment.nodes.end());
   ReadSegmentRequest request{ledger_id, fragment.begin_index, true};
@@ -293,7 +320,7 @@ Task<bool> RecordingReader::VerifyFragment(LedgerId ledger_id, Fragment fragment
       }
     }
     report.unreachable_copy_count += fragment.nodes.size() - reachable_nodes.size();
-    report.intact_copy_counts[uint64_t{ledger_id.number} * kMaxLedgerSegments + request.index] = intact_count;
+    report.intact_copy_counts[first_index + request.index] = intact_count;
     is_intact &= intact_count == kReplicaCount;
     if (intact_count < kReplicaCount) RaiseHealth(report, RecordingHealth::kDegraded);
     if (intact_count == 0) {

@@ -24,13 +24,18 @@ class RecordingReader {
   Task<Result<RecordingTimeline>> ListTimeline(RecordingId recording_id, RecordingRecord record);
   Task<Result<Segment>> FetchSavedSegment(const RecordingId& recording_id, const RecordingRecord& record,
                                           uint64_t segment_index);
+  // Adds at least the sealed segments of ledger `number` from `begin_index` on. The arguments outlive the
+  // task.
+  Task<Status> ListLedger(const RecordingId& recording_id, const RecordingRecord& record, uint32_t number,
+                          uint32_t begin_index, LedgerListing& listing);
 
  private:
   Task<Result<RecordingRecord>> ReadExistingRecord(RecordingId recording_id);
   Task<Result<RecordingTimeline>> BuildTimeline(RecordingId recording_id, UnreachableSegments unreachable,
                                                 bool should_count_copies);
   Task<VerificationReport> VerifyRecord(RecordingId recording_id, RecordingRecord record);
-  Task<bool> VerifyFragment(LedgerId ledger_id, Fragment fragment, VerificationReport& report);
+  Task<bool> VerifyFragment(LedgerId ledger_id, uint64_t first_index, Fragment fragment,
+                            VerificationReport& report);
   Task<bool> VerifyUpload(RecordingRecord record, VerificationReport& report);
 
   RecordingContext& context_;

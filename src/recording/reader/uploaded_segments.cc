@@ -13,8 +13,8 @@ namespace {
 
 //   | hash of the index: 8 | index |
 using IndexFormat = RecordFormat<ObjectIndex, 1>;
-// The index of one hour takes 220 kB.
-constexpr size_t kMaxCachedIndexCount = 64;
+// The index of one hour takes 1 MB.
+constexpr size_t kMaxCachedIndexCount = 32;
 
 ObjectKeys GetKeys(const RecordingId& recording_id, const RecordingRecord& record) {
   return {recording_id, *record.upload, record.upload->copy->attempt};
@@ -42,15 +42,16 @@ Result<ObjectIndex> ObjectIndex::Decode(ByteView bytes, std::string_view key) {
 }
 
 Task<Status> UploadedSegments::ListSegments(RecordingId recording_id, RecordingRecord record,
-                                            std::vector<LedgerListing>& listings) {
+                                            uint32_t ledger_number, LedgerListing& listing) {
   const ObjectKeys keys = GetKeys(recording_id, record);
   const std::string bucket_url = record.upload->GetCopyBucketUrl();
   const Result<IndexPointer> index = co_await LoadIndex(bucket_url, keys);
   if (!index) co_return index.GetError();
-  for (const auto& [segment_index, entry] : (*index)->entries) {
-    if (segment_index / kMaxLedgerSegments < listings.size())
-      listings[segment_index / kMaxLedgerSegments].segments[entry.info.index] = entry.info;
-  }
+  const auto& entries = (*index)->entries;
+  const uint64_t first_index = record.GetFirstSegmentIndex(ledger_number);
+  for (auto entry = entries.lower_bound(first_index);
+       entry != entries.end() && entry->first < first_index + kMaxLedgerSegments; ++entry)
+    listing.segments[entry->second.info.index] = entry->second.info;
   co_return kOk;
 }
 

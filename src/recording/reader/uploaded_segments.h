@@ -29,12 +29,11 @@ struct ObjectIndex {
     RONDE_SERIALIZE(info, offset, size)
   };
 
-  // A month of video.
-  static constexpr size_t kMaxEncodedSize = 128 << 20;
+  // Three weeks of video with one track ledger.
+  static constexpr size_t kMaxEncodedSize = 512 << 20;
 
   std::map<uint64_t, Entry> entries;  // By the index in the recording.
-  // The late tracks are mixed into the audio of the MP4 file. Release 0.2.0 omits them.
-  bool includes_late_audio = false;
+  bool includes_late_audio = false;   // See UploadedCopy.
 
   Bytes Encode() const;
   static Result<ObjectIndex> Decode(ByteView bytes, std::string_view key);
@@ -47,9 +46,8 @@ class UploadedSegments {
   // `store` is null if the node has none.
   explicit UploadedSegments(ObjectStore* store) : store_(store) {}
 
-  // Fills one listing per ledger.
-  Task<Status> ListSegments(RecordingId recording_id, RecordingRecord record,
-                            std::vector<LedgerListing>& listings);
+  Task<Status> ListSegments(RecordingId recording_id, RecordingRecord record, uint32_t ledger_number,
+                            LedgerListing& listing);
   Task<Result<Segment>> ReadSegment(RecordingId recording_id, RecordingRecord record, uint64_t segment_index);
   // The next read gets the index from the store.
   void EvictIndex(const RecordingId& recording_id, const RecordingRecord& record);

@@ -133,6 +133,8 @@ Task<Result<bool>> RecoverLedger(RecordingContext& context, LedgerId ledger_id) 
     if (ledger == nullptr) return CreateNotFoundError(ledger_id.recording_id);
     if (ledger->state != LedgerState::kOpen) return Change::kNone;
     ledger->state = LedgerState::kRecovering;
+    if (ledger->IsTrack())
+      ledger->end_time = ToCaptureTime(context.scheduler.GetWallTime() + kSpeakerResumeDuration);
     return Change::kWrite;
   };
   Result<StoredRecording> stored =

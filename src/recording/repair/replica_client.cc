@@ -111,27 +111,6 @@ Task<bool> ListFragment(RecordingContext& context, LedgerId ledger_id, Fragment 
   co_return true;
 }
 
-Task<Result<FindStoredRangesRequest::Response>> FindStoredRanges(RecordingContext& context, NodeId node_id,
-                                                                 FindStoredRangesRequest request) {
-  Result<FindStoredRangesRequest::Response> response =
-      co_await context.CallNode(node_id, request, kStoreTimeout);
-  if (response || response.GetError().code != ErrorCode::kUnavailable) co_return response;
-  // A node of release 0.2.0 has no handler for that request.
-  FindStoredRangesRequest::Response stored_ranges;
-  for (const SegmentRange& range : request.ranges) {
-    stored_ranges.emplace_back();
-    ListSegmentsRequest page_request{range.ledger_id, range.begin_index, range.end_index};
-    do {
-      const Result<std::vector<SegmentInfo>> page =
-          co_await context.CallNode(node_id, page_request, kStoreTimeout);
-      if (!page) co_return page.GetError();
-      AppendIndexRanges(*page, stored_ranges.back());
-      page_request.begin_index += LedgerFiles::kMaxListedSegments;
-    } while (page_request.begin_index < range.end_index);
-  }
-  co_return stored_ranges;
-}
-
 Task<Result<SegmentListing>> ListDurableSegments(RecordingContext& context, LedgerId ledger_id,
                                                  uint32_t begin_index, uint32_t end_index, NodeId node_id) {
   SegmentListing listing;

@@ -24,9 +24,6 @@ Task<std::vector<NodeIdentity>> CopySegment(RecordingContext& context, LedgerId 
 Task<bool> ListFragment(RecordingContext& context, LedgerId ledger_id, Fragment fragment,
                         LedgerListing& listing);
 
-Task<Result<FindStoredRangesRequest::Response>> FindStoredRanges(RecordingContext& context, NodeId node_id,
-                                                                 FindStoredRangesRequest request);
-
 // Returns the segments from `begin_index` to `end_index` that one node holds durably.
 Task<Result<SegmentListing>> ListDurableSegments(RecordingContext& context, LedgerId ledger_id,
                                                  uint32_t begin_index, uint32_t end_index, NodeId node_id);

@@ -84,7 +84,8 @@ Task<Result<RecordingRecord>> ExtendToSavedSegments(RecordingContext& context, S
         continue;
       }
       if (saved_count.GetError().code != ErrorCode::kNotFound) co_return saved_count.GetError();
-      if (number + 1 == stored->record.ledgers.size()) std::ignore = co_await context.adopt_tail(*stored);
+      if (number == stored->record.FindLastCompositeNumber())
+        std::ignore = co_await context.adopt_tail(*stored);
     }
     const Result<bool> is_closed = co_await RecoverLedger(context, ledger_id);
     if (!is_closed) unrecorded_ids.push_back(ledger_id);
@@ -106,7 +107,7 @@ Task<Result<RecordingRecord>> ExtendToSavedSegments(RecordingContext& context, S
     if (ledger == nullptr || ledger->IsFinal()) continue;
     *ledger = co_await InspectLedger(context, ledger_id, *ledger);
     // No successor can add its ledger either, and no controller can record that.
-    if (ledger == &record.ledgers.back() && !record.stop_time && !record.save_fault)
+    if (ledger == record.FindLastCompositeLedger() && !record.stop_time && !record.save_fault)
       record.save_fault = SaveFault::kMetadataUnavailable;
   }
   std::ignore = co_await AddAnnouncedFault(context, *stored);
@@ -127,7 +128,7 @@ Task<Status> AddAnnouncedFault(RecordingContext& context, StoredRecording& recor
     co_return kOk;
   }
   // Only a controller starts a writer.
-  if (std::ranges::count(record.ledgers, LedgerState::kOpen, &Ledger::state) > 0) co_return fault.GetError();
+  if (record.CountOpenCompositeLedgers() > 0) co_return fault.GetError();
   const bool has_participants = co_await HasOrphanedParticipants(context, request.call_id, controller_id);
   if (!has_participants) co_return fault.GetError();
   record.save_fault = SaveFault::kNoWriter;

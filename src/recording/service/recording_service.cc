@@ -3,6 +3,7 @@
 #include "recording/model/segment_trailer.h"
 #include "recording/reader/recording_listing.h"
 #include "recording/reader/recording_reader.h"
+#include "recording/reader/speech_reader.h"
 #include "recording/repair/evacuation.h"
 #include "recording/repair/repair_scheduler.h"
 #include "recording/repair/replica_client.h"
@@ -118,6 +119,7 @@ struct RecordingService::Components {
   TailStore tail_store;
   WriterHost writer_host;
   RecordingReader reader;
+  SpeechReader speech_reader{context, reader};
   UnreadableRecordings unreadable_recordings{context};
   std::optional<UploadScheduler> uploads;
   size_t unevacuated_count = 0;
@@ -211,8 +213,8 @@ Task<Result<RecordingService::LastActivity>> RecordingService::FindLastActivityT
 Task<Result<std::optional<WallTime>>> RecordingService::FindWriterActivityTime(RecordingId recording_id) {
   RecordingContext& context = components_->context;
   Result<StoredRecording> stored = co_await context.catalog.ReadRecording(recording_id);
-  if (stored && !stored->record.ledgers.empty()) {
-    const Ledger& ledger = stored->record.ledgers.back();
+  if (stored && stored->record.FindLastCompositeNumber()) {
+    const Ledger& ledger = *stored->record.FindLastCompositeLedger();
     if (ledger.state == LedgerState::kOpen && !context.membership.IsRevoked(ledger.writer)) {
       const QueryActivityRequest request{ledger.writer, ledger.writer_sequence};
       const Result<std::optional<WallTime>> time =
@@ -223,7 +225,8 @@ Task<Result<std::optional<WallTime>>> RecordingService::FindWriterActivityTime(R
     }
   }
   if (!stored) co_return stored.GetError();
-  co_return stored->record.ledgers.empty() ? std::nullopt : stored->record.ledgers.back().last_activity_time;
+  const Ledger* last_ledger = stored->record.FindLastCompositeLedger();
+  co_return last_ledger != nullptr ? last_ledger->last_activity_time : std::nullopt;
 }
 
 Registration RecordingService::WatchActiveRecordings(std::function<void(const RecordingChange&)> callback) {
@@ -233,6 +236,10 @@ Registration RecordingService::WatchActiveRecordings(std::function<void(const Re
 std::unique_ptr<RecordingSink> RecordingService::CreateWriter(const RecordingId& recording_id, Epoch epoch,
                                                               std::function<void()> request_keyframe) {
   return components_->writer_host.CreateWriter(recording_id, epoch, std::move(request_keyframe));
+}
+
+std::unique_ptr<SpeechSink> RecordingService::CreateSpeechSink() {
+  return components_->writer_host.CreateSpeechSink();
 }
 
 size_t RecordingService::GetWriterCount() const { return components_->writer_host.GetWriterCount(); }
@@ -307,8 +314,16 @@ void RecordingService::ReadSegment(const RecordingId& recording_id, uint64_t seg
 void RecordingService::ReadStoredSegment(const RecordingId& recording_id, uint64_t segment_index,
                                          Callback<Segment> callback) {
   components_->RunRead(recording_id, std::move(callback), [=, this] {
-    return components_->reader.ReadSavedSegment(recording_id, segment_index);
+    // No composite ledger has this index either.
+    return components_->reader.ReadSavedSegment(recording_id,
+                                                std::min(segment_index, kFirstTrackSegmentIndex - 1));
   });
+}
+
+void RecordingService::ReadSpeech(const RecordingId& recording_id, const SpeechQuery& query,
+                                  Callback<SpeechTracks> callback) {
+  components_->RunRead(recording_id, std::move(callback),
+                       [=, this] { return components_->speech_reader.ReadSpeech(recording_id, query); });
 }
 
 void RecordingService::VerifyRecording(const RecordingId& recording_id,

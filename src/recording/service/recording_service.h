@@ -13,6 +13,7 @@
 #include "recording/model/meeting_status.h"
 #include "recording/model/recording_types.h"
 #include "recording/model/segment.h"
+#include "recording/model/speech_query.h"
 #include "recording/model/upload_config.h"
 #include "recording/service/recording_control.h"
 #include "recording/service/recording_start.h"
@@ -112,6 +113,8 @@ class RecordingService {
   // outlive the service, and then discards its input.
   std::unique_ptr<RecordingSink> CreateWriter(const RecordingId& recording_id, Epoch epoch,
                                               std::function<void()> request_keyframe);
+  // For an edge of one call. The sink must not outlive the service.
+  std::unique_ptr<SpeechSink> CreateSpeechSink();
   // Returns the number of writers that are open or still flushing. A draining node waits for zero.
   size_t GetWriterCount() const;
   DegradedRecordings ListDegradedRecordings() const;
@@ -141,13 +144,15 @@ class RecordingService {
   void ReadSegment(const RecordingId& recording_id, uint64_t segment_index, Callback<Bytes> callback);
   // Returns a saved segment with all its tracks.
   void ReadStoredSegment(const RecordingId& recording_id, uint64_t segment_index, Callback<Segment> callback);
+  // Returns the saved packets of each identity, with at most one at a time and in order.
+  void ReadSpeech(const RecordingId& recording_id, const SpeechQuery& query, Callback<SpeechTracks> callback);
   // Reads every copy of every saved segment. Damaged copies are then repaired in the background.
   void VerifyRecording(const RecordingId& recording_id, Callback<VerificationReport> callback);
 
  private:
   struct Components;
 
-  // Returns nothing if the last writer has failed, does not answer, or is of release 0.2.0.
+  // Returns nothing if the last writer has failed or does not answer.
   Task<Result<std::optional<WallTime>>> FindWriterActivityTime(RecordingId recording_id);
   std::unique_ptr<Components> components_;
 };

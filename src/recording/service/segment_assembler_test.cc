@@ -4,7 +4,6 @@
 #include <rapidcheck/gtest.h>
 
 #include "recording/service/recording_test_support.h"
-#include "testing/known_issue.h"
 
 namespace ronde {
 namespace {
@@ -74,13 +73,19 @@ TEST(SegmentAssemblerTest, DropsAndFlagsSegmentsWhileQueueIsFull) {
   EXPECT_TRUE(assembler.GetOldestSegment()->info.follows_dropped_frames);
 }
 
-TEST(SegmentAssemblerTest, EndsSegmentAtShortStall) {
-  SegmentAssembler assembler;
-  std::ignore = assembler.AddFrame(CreateTestFrame(Epoch{1}, 1, CaptureTime(0ms), true));
-  std::ignore = assembler.AddFrame(CreateTestFrame(Epoch{1}, 2, CaptureTime(140ms), true));
-  assembler.FlushSegment();
-  ASSERT_TRUE(assembler.GetOldestSegment());
-  ExpectKnownIssue("2.7", assembler.GetOldestSegment()->info.end_time < CaptureTime(140ms));
+TEST(SegmentAssemblerTest, CountsEachFrameOfAShortStall) {
+  for (uint32_t skipped_count = 0; skipped_count <= 3; ++skipped_count) {
+    SegmentAssembler assembler;
+    for (uint32_t index = 0; index < 10; ++index) {
+      const CaptureTime time(kTestFrameInterval * (index < 5 ? index : index + skipped_count));
+      std::ignore = assembler.AddFrame(CreateTestFrame(Epoch{1}, index + 1, time, index == 0));
+    }
+    assembler.FlushSegment();
+    const SegmentInfo& info = assembler.GetOldestSegment()->info;
+    const TimelineSegment segment{
+        .start_time = info.start_time, .end_time = info.end_time, .frame_count = info.frame_count};
+    EXPECT_EQ(segment.CountMissingFrames(), skipped_count);
+  }
 }
 
 }  // namespace

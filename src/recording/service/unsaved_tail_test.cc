@@ -1,4 +1,3 @@
-#include "media/model/audio_packet.h"
 #include "recording/service/recording_fault_test_support.h"
 
 namespace ronde {
@@ -51,18 +50,6 @@ class WriterBufferTest : public RecordingFaultTest {
   }
   CaptureTime GetCaptureTime() {
     return CaptureTime(cluster.GetNode(reader).host.GetWallTime().time_since_epoch());
-  }
-
-  size_t StopAndCountLatePackets() {
-    size_t packet_count = 0;
-    for (const TimelineSegment& entry : StopAndCheckRecording().segments) {
-      if (!entry.has_earlier_audio) continue;
-      const Result<Segment> segment =
-          cluster.CallService<Segment>(reader, &RecordingService::ReadStoredSegment, id, entry.index);
-      EXPECT_TRUE(segment);
-      if (segment) packet_count += DecodeTracks(segment->data)->at(1).samples.size();
-    }
-    return packet_count;
   }
 };
 
@@ -172,84 +159,6 @@ TEST_F(WriterBufferTest, SavesBacklogAfterAllOtherNodesHaveRestarted) {
   const RecordingTimeline timeline = StopAndCheckRecording();
   ASSERT_THAT(GetGapReasons(timeline), testing::ElementsAre(GapReason::kWriterFailed));
   EXPECT_LE(timeline.gaps[0].end_time - timeline.gaps[0].start_time, kFailoverTime + 600ms);
-}
-
-TEST_F(WriterBufferTest, KeepsTheAudioOfLongBacklog) {
-  cluster.StopEncoders(writer);
-  RecordingSink& sink = cluster.StartEncoder(writer, id).GetSink();
-  world.RunFor(3s);
-  SetStorageFault(true);
-  constexpr size_t kPacketCount = 80s / kAudioPacketDuration;
-  for (size_t index = 0; index < kPacketCount; ++index) {
-    sink.WriteAudio(GetCaptureTime(), std::make_shared<Frame>(Frame{.codec = Codec::kOpus, .payload = {1}}));
-    world.RunFor(kAudioPacketDuration);
-  }
-  world.RunFor(1s);
-  cluster.KillNode(writer);
-  world.RunFor(kFailoverTime);
-  cluster.StartEncoder(spare, id);
-  SetStorageFault(false);
-  world.RunFor(10s);
-  size_t packet_count = 0;
-  for (const TimelineSegment& entry : StopAndCheckRecording().segments) {
-    const Result<Segment> segment =
-        cluster.CallService<Segment>(reader, &RecordingService::ReadStoredSegment, id, entry.index);
-    ASSERT_TRUE(segment);
-    const std::vector<SegmentTrack> tracks = *DecodeTracks(segment->data);
-    if (tracks.back().codec == Codec::kOpus) packet_count += tracks.back().samples.size();
-  }
-  EXPECT_EQ(packet_count, kPacketCount);
-}
-
-TEST_F(WriterBufferTest, KeepsLateAudioThatArrivedJustBeforeTheCrash) {
-  cluster.StopEncoders(writer);
-  RecordingSink& sink = cluster.StartEncoder(writer, id).GetSink();
-  world.RunFor(5400ms);
-  constexpr int kPacketCount = 200;
-  for (int index = kPacketCount; index > 0; --index)
-    sink.WriteLateAudio(GetCaptureTime() - index * kAudioPacketDuration,
-                        std::make_shared<Frame>(Frame{.payload = {1}}));
-  world.RunFor(50ms);
-  cluster.KillNode(writer);
-  world.RunFor(kFailoverTime);
-  cluster.StartEncoder(spare, id);
-  world.RunFor(5s);
-  EXPECT_EQ(StopAndCountLatePackets(), kPacketCount);
-}
-
-TEST_F(WriterBufferTest, SavesOnlyTheQueuedAudioThatWasNotMixedBeforeTheCrash) {
-  cluster.StopEncoders(writer);
-  RecordingSink& sink = cluster.StartEncoder(writer, id).GetSink();
-  world.RunFor(5100ms);
-  for (int index = 0; index < 150; ++index)
-    sink.ReplicateQueuedAudio(GetCaptureTime() + index * kAudioPacketDuration, Frame{.payload = {1}});
-  world.RunFor(50 * kAudioPacketDuration);
-  cluster.KillNode(writer);
-  world.RunFor(kFailoverTime);
-  cluster.StartEncoder(spare, id);
-  world.RunFor(5s);
-  EXPECT_NEAR(StopAndCountLatePackets(), 100, 3);
-}
-
-TEST_F(WriterBufferTest, SavesQueuedAudioOnceIfTheWriterIsKilledAfterItsFlush) {
-  cluster.StopEncoders(writer);
-  RecordingSink& sink = cluster.StartEncoder(writer, id).GetSink();
-  world.RunFor(3s);
-  SetStorageFault(true);
-  world.RunFor(8100ms);
-  const auto packet = std::make_shared<Frame>(Frame{.payload = {1}});
-  for (int index = 0; index < 150; ++index)
-    sink.ReplicateQueuedAudio(GetCaptureTime() + index * kAudioPacketDuration, *packet);
-  world.RunFor(50 * kAudioPacketDuration);
-  for (int index = -100; index < 0; ++index)
-    sink.WriteLateAudio(GetCaptureTime() + index * kAudioPacketDuration, packet);
-  cluster.StopEncoders(writer);
-  world.RunFor(1s);
-  cluster.KillNode(writer);
-  SetStorageFault(false);
-  cluster.StartEncoder(spare, id);
-  world.RunFor(5s);
-  EXPECT_EQ(StopAndCountLatePackets(), 100);
 }
 
 TEST_F(WriterBufferTest, SavesBacklogOfWriterThatIsKilledDuringStorageFault) {

@@ -207,8 +207,9 @@ Status SegmentStore::CheckVisibility(const LedgerId& ledger_id) const {
 Status SegmentStore::CheckFence(const LedgerId& ledger_id) {
   const auto ledger = ledgers_.try_emplace(ledger_id).first;
   const auto successor = std::next(ledger);
-  const bool is_superseded =
-      successor != ledgers_.end() && successor->first.recording_id == ledger_id.recording_id;
+  const bool is_superseded = successor != ledgers_.end() &&
+                             successor->first.recording_id == ledger_id.recording_id &&
+                             !successor->first.IsTrack();
   if (!ledger->second.is_fenced && !is_superseded) return kOk;
   context_.counters.Increment("recording_stale_appends");
   return Error{ErrorCode::kStaleEpoch,

@@ -19,6 +19,7 @@ std::string FormatManifest(const RecordingTimeline& timeline, const Playlist& pl
                                        {"start_us", to_microseconds(segment.start_time)},
                                        {"end_us", to_microseconds(segment.end_time)},
                                        {"frame_count", segment.frame_count},
+                                       {"missing_frame_count", segment.CountMissingFrames()},
                                        {"checksum", fmt::format("{:016x}", segment.checksum)},
                                        {"byte_offset", entry.offset},
                                        {"byte_count", entry.size},
@@ -29,6 +30,12 @@ std::string FormatManifest(const RecordingTimeline& timeline, const Playlist& pl
     gaps.emplace_back(json::object{{"start_us", to_microseconds(gap.start_time)},
                                    {"end_us", to_microseconds(gap.end_time)},
                                    {"reason", GetName(gap.reason)}});
+  }
+  json::array speech_gaps;
+  for (const SpeechGap& gap : timeline.speech_gaps) {
+    speech_gaps.emplace_back(json::object{{"start_us", to_microseconds(gap.start_time)},
+                                          {"end_us", to_microseconds(gap.end_time)},
+                                          {"reason", GetName(gap.reason)}});
   }
   const RecordingSummary& summary = timeline.summary;
   return json::serialize(json::object{{"version", 1},
@@ -44,7 +51,8 @@ std::string FormatManifest(const RecordingTimeline& timeline, const Playlist& pl
                                       {"byte_count", copy.byte_count},
                                       {"sha256", copy.sha256},
                                       {"segments", std::move(segments)},
-                                      {"gaps", std::move(gaps)}}) +
+                                      {"gaps", std::move(gaps)},
+                                      {"speech_gaps", std::move(speech_gaps)}}) +
          "\n";
 }
 

@@ -7,7 +7,9 @@
 #include "base/crypto/sha256.h"
 #include "base/hash.h"
 #include "recording/playback/media_segment.h"
+#include "recording/playback/mp4_writer.h"
 #include "recording/playback/restorable_segment.h"
+#include "recording/reader/speech_reader.h"
 #include "recording/upload/manifest.h"
 
 namespace ronde {
@@ -25,39 +27,60 @@ constexpr BackoffPolicy kRetryPolicy = {.initial_delay = 1s, .max_delay = 8s};
 
 // The MP4 file so far. A worker thread extends it while the upload waits, and can outlive the upload.
 struct VideoFile {
+  explicit VideoFile(size_t entry_count) : seek_index(entry_count) {}
+
   Bytes part;  // Not yet uploaded.
   uint64_t size = 0;
-  Sha256 hash;
-  ObjectIndex index{.includes_late_audio = true};
+  Sha256 hash;  // Of the parts that were read back.
+  ObjectIndex index;
+  Mp4SeekIndex seek_index;
+  size_t seek_index_offset = 0;
   std::map<uint64_t, std::string> digests;
+  // Those of the entry that is appended next.
+  std::map<uint64_t, Segment> source_segments;
+  SpeechTracks speech;
 
   void AppendData(ByteView data) {
+    part.reserve(kPartSize + (1 << 20));
     AppendBytes(part, data);
-    hash.AddData(data);
     size += data.size();
   }
 
-  // Those of the entry that is appended next, by index.
-  std::map<uint64_t, Segment> source_segments;
+  // `data` was created from `segment`, or is empty.
+  Status AppendSegment(uint64_t segment_index, const Segment& segment, Bytes& data) {
+    if (Status status = AppendRestorationBox(segment, data); !status) return status;
+    // The replicas may be dropped on the strength of this.
+    if (const Result<Segment> restored = RestoreSegment(segment.info, data); !restored)
+      return restored.GetError();
+    index.entries[segment_index] = {segment.info, size, static_cast<uint32_t>(data.size())};
+    AppendData(data);
+    return kOk;
+  }
 
   Status AppendEntry(const PlaylistEntry& entry) {
-    part.reserve(kPartSize + (1 << 20));
-    if (size == 0) AppendData(CreateInitializationSegment());
-    Result<Bytes> data = CreateMediaSegment(entry, source_segments);
-    if (!data) return data.GetError();
-    if (!entry.segment_index) {
-      AppendData(*data);
-      return kOk;
+    if (size == 0) {
+      AppendData(CreateInitializationSegment());
+      seek_index_offset = size;
+      AppendData(seek_index.WriteBoxes());
     }
-    const Segment& segment = source_segments.at(*entry.segment_index);
-    if (Status status = AppendRestorationBox(segment, *data); !status) return status;
-    // The replicas may be dropped on the strength of this.
-    if (const Result<Segment> restored = RestoreSegment(segment.info, *data); !restored)
-      return restored.GetError();
-    index.entries[*entry.segment_index] = {segment.info, size, static_cast<uint32_t>(data->size())};
-    digests[*entry.segment_index] = ComputeSha256(*data);
-    AppendData(*data);
+    Result<Bytes> data = CreateMediaSegment(entry, source_segments, speech);
+    if (!data) return data.GetError();
+    if (const std::optional<uint64_t> segment_index = entry.segment_index) {
+      if (Status status = AppendSegment(*segment_index, source_segments.at(*segment_index), *data); !status)
+        return status;
+      digests[*segment_index] = ComputeSha256(*data);
+    } else {
+      AppendData(*data);
+    }
+    seek_index.AddMediaSegment(*data);
     return kOk;
+  }
+
+  Status AppendTrackSegment(uint64_t segment_index, const Segment& segment) {
+    Bytes data;
+    Status status = AppendSegment(segment_index, segment, data);
+    seek_index.AddTrailingBytes(data.size());
+    return status;
   }
 };
 
@@ -73,9 +96,10 @@ class UploadAttempt {
     const Result<RecordingTimeline> timeline = co_await ReadUploadTimeline(context_, recording_.id);
     if (!timeline) co_return timeline.GetError();
     const Playlist playlist = CreatePlaylist(*timeline, PlaylistKind::kSnapshot);
-    Status status = co_await UploadVideo(playlist);
+    file_ = std::make_shared<VideoFile>(playlist.entries.size());
+    Status status = co_await UploadVideo(playlist, timeline->track_segment_indexes);
     for (const Range& range : parts_) {
-      if (status) status = co_await VerifyRange(keys_.video, range);
+      if (status) status = co_await VerifyPart(range);
     }
     if (!status) co_return status.GetError();
     const UploadedCopy copy = DescribeCopy(*timeline, playlist);
@@ -111,18 +135,37 @@ class UploadAttempt {
                              kMaxBurst);
   }
 
-  Task<Status> UploadVideo(const Playlist& playlist) {
+  Task<Status> UploadVideo(const Playlist& playlist, const std::vector<uint64_t>& track_segment_indexes) {
     if (playlist.entries.empty()) co_return Error{ErrorCode::kInternal, "the timeline is empty"};
+    Status status = kOk;
     for (const PlaylistEntry& entry : playlist.entries) {
-      Status status = co_await AppendEntry(entry);
-      const bool is_full = file_->part.size() >= kPartSize * (1 + parts_.size() / kPartsPerSize);
-      if (status && (is_full || &entry == &playlist.entries.back())) status = co_await UploadPart();
-      if (!status) co_return status;
+      if (status) status = co_await AppendEntry(entry);
+      if (status && IsPartFull()) status = co_await FinishPart();
     }
-    const Status status = co_await CallWithRetries<std::monostate>(&ObjectStore::CompleteUpload, keys_.video,
-                                                                   upload_id_, entity_tags_);
+    for (const uint64_t index : track_segment_indexes) {
+      if (!status) break;
+      const Result<Segment> segment = co_await ReadSegment(index);
+      status = segment ? file_->AppendTrackSegment(index, *segment) : Status(segment.GetError());
+      if (status && IsPartFull()) status = co_await FinishPart();
+    }
+    if (status && !file_->part.empty()) status = co_await FinishPart();
+    if (!status) co_return status;
+    std::ranges::copy(file_->seek_index.WriteBoxes(), &first_part_[file_->seek_index_offset]);
+    status = co_await UploadPart(0, first_part_);
+    if (!status) co_return status;
+    status = co_await CallWithRetries<std::monostate>(&ObjectStore::CompleteUpload, keys_.video, upload_id_,
+                                                      entity_tags_);
     // An earlier request may have completed the upload. Reading it back decides.
     co_return status || status.GetError().code == ErrorCode::kNotFound ? kOk : status;
+  }
+
+  Task<Result<Segment>> ReadSegment(uint64_t index) {
+    Result<Segment> segment =
+        co_await context_.reader.FetchSavedSegment(recording_.id, recording_.record, index);
+    // The segment may have moved since the record was read.
+    if (!segment) segment = co_await context_.reader.ReadSavedSegment(recording_.id, index);
+    if (segment) co_await WaitForRate(context_.write_pacer, segment->data.size());
+    co_return segment;
   }
 
   Task<Status> AppendEntry(const PlaylistEntry& entry) {
@@ -130,34 +173,49 @@ class UploadAttempt {
     const std::vector<uint64_t> indexes = ListSourceSegments(entry);
     for (const uint64_t index : indexes) {
       if (file_->source_segments.insert(previous_segments.extract(index)).inserted) continue;
-      Result<Segment> segment =
-          co_await context_.reader.FetchSavedSegment(recording_.id, recording_.record, index);
-      // The segment may have moved since the record was read.
-      if (!segment) segment = co_await context_.reader.ReadSavedSegment(recording_.id, index);
+      Result<Segment> segment = co_await ReadSegment(index);
       if (!segment) co_return segment.GetError();
       file_->source_segments[index] = *std::move(segment);
     }
-    const size_t byte_count =
-        entry.segment_index ? file_->source_segments.at(*entry.segment_index).data.size() : 0;
-    co_await WaitForRate(context_.write_pacer, byte_count);
+    if (std::optional<SpeechQuery> query = CreateSpeechQuery(entry)) {
+      query->is_strict = true;
+      Result<SpeechTracks> speech = co_await speech_reader_.ReadSpeech(recording_, *query);
+      if (!speech) co_return speech.GetError();
+      file_->speech = *std::move(speech);
+    }
+    const std::function<Status()> work = [file = file_, entry] { return file->AppendEntry(entry); };
+    co_return co_await RunOnWorker(work);
+  }
+
+  Task<Status> RunOnWorker(std::function<Status()> work) {
     Channel<bool> completions;
     const auto status = std::make_shared<Status>(kOk);
     context_.worker_pool.SubmitWork(
-        {.work = [file = file_, entry, status] { *status = file->AppendEntry(entry); },
+        {.work = [work, status] { *status = work(); },
          .on_complete = [callback = completions.CreateCallback()]() mutable { callback(true); }});
     co_await completions.Receive();
     co_return *status;
   }
 
-  // The main thread does not copy the part, which would delay live frames by milliseconds.
-  Task<Status> UploadPart() {
-    const size_t part_number = parts_.size() + 1;
-    const auto part = std::make_shared<const Bytes>(std::exchange(file_->part, {}));
-    parts_.push_back({file_->size - part->size(), part->size(), ComputeHash(*part)});
+  bool IsPartFull() const { return file_->part.size() >= kPartSize * (1 + parts_.size() / kPartsPerSize); }
+
+  Task<Status> FinishPart() {
+    parts_.push_back({file_->size - file_->part.size(), file_->part.size()});
+    entity_tags_.emplace_back();
+    if (parts_.size() > 1) co_return co_await UploadPart(parts_.size() - 1, file_->part);
+    first_part_ = std::exchange(file_->part, {});
+    co_return kOk;
+  }
+
+  // Empties `data`. The main thread does not copy it, which would delay live frames by milliseconds.
+  Task<Status> UploadPart(size_t part_index, Bytes& data) {
+    const size_t part_number = part_index + 1;
+    const auto part = std::make_shared<const Bytes>(std::exchange(data, {}));
+    parts_[part_index].hash = ComputeHash(*part);
     const Result<std::string> entity_tag = co_await CallWithRetries<std::string>(
         &ObjectStore::UploadPart, keys_.video, upload_id_, part_number, part);
     if (!entity_tag) co_return entity_tag.GetError();
-    entity_tags_.push_back(*entity_tag);
+    entity_tags_[part_index] = *entity_tag;
     context_.recording.counters.GetCounter("recording_bytes_uploaded") += part->size();
     co_return kOk;
   }
@@ -168,15 +226,26 @@ class UploadAttempt {
         co_await CallWithRetries<std::monostate>(&ObjectStore::PutObject, key, content_type, data);
     if (!status) co_return status;
     const Range range{0, data.size(), ComputeHash(data)};
-    co_return co_await VerifyRange(key, range);
+    const Result<Bytes> copy = co_await ReadVerifiedRange(key, range);
+    co_return copy ? kOk : Status(copy.GetError());
   }
 
-  Task<Status> VerifyRange(const std::string& key, Range range) {
+  Task<Status> VerifyPart(Range range) {
+    Result<Bytes> data = co_await ReadVerifiedRange(keys_.video, range);
+    if (!data) co_return data.GetError();
+    const std::function<Status()> work = [file = file_, part = std::make_shared<Bytes>(*std::move(data))] {
+      file->hash.AddData(*part);
+      return Status(kOk);
+    };
+    co_return co_await RunOnWorker(work);
+  }
+
+  Task<Result<Bytes>> ReadVerifiedRange(const std::string& key, Range range) {
     co_await WaitForRate(context_.read_pacer, range.size);
-    const Result<Bytes> data =
+    Result<Bytes> data =
         co_await CallWithRetries<Bytes>(&ObjectStore::ReadObject, key, range.offset, range.size);
     if (!data) co_return data.GetError();
-    if (ComputeHash(*data) == range.hash) co_return kOk;
+    if (ComputeHash(*data) == range.hash) co_return std::move(data);
     co_return Error{ErrorCode::kDataCorrupted,
                     fmt::format("{} differs from what was written, within {} bytes at offset={}",
                                 context_.store.GetLocation(key), range.size, range.offset)};
@@ -184,16 +253,15 @@ class UploadAttempt {
 
   UploadedCopy DescribeCopy(const RecordingTimeline& timeline, const Playlist& playlist) const {
     const uint64_t segment_count = recording_.record.CountSealedSegments();
-    UploadedCopy copy{
-        .attempt = recording_.record.upload->attempt_count,
-        .time = context_.recording.scheduler.GetWallTime(),
-        .location = context_.store.GetLocation(keys_.directory),
-        .byte_count = file_->size,
-        .sha256 = file_->hash.Finish(),
-        .segment_count = segment_count,
-        .lost_segment_count = segment_count - std::min<uint64_t>(segment_count, timeline.segments.size()),
-        .duration = playlist.entries.back().start_time + playlist.entries.back().duration,
-        .includes_late_audio = true};
+    UploadedCopy copy{.attempt = recording_.record.upload->attempt_count,
+                      .time = context_.recording.scheduler.GetWallTime(),
+                      .location = context_.store.GetLocation(keys_.directory),
+                      .byte_count = file_->size,
+                      .sha256 = file_->hash.Finish(),
+                      .segment_count = segment_count,
+                      .lost_segment_count =
+                          segment_count - std::min<uint64_t>(segment_count, timeline.CountReadableSegments()),
+                      .duration = playlist.entries.back().start_time + playlist.entries.back().duration};
     for (const TimelineGap& gap : timeline.gaps) {
       if (gap.reason != GapReason::kNoVideo) copy.lost_duration += gap.end_time - gap.start_time;
     }
@@ -204,7 +272,10 @@ class UploadAttempt {
   const StoredRecording recording_;
   const ObjectKeys keys_;
   const std::string upload_id_;
-  const std::shared_ptr<VideoFile> file_ = std::make_shared<VideoFile>();
+  SpeechReader speech_reader_{context_.recording, context_.reader};
+  std::shared_ptr<VideoFile> file_;
+  // It has the seek index, so it is uploaded last.
+  Bytes first_part_;
   std::vector<Range> parts_;
   std::vector<std::string> entity_tags_;
 };
@@ -249,40 +320,20 @@ Task<Status> VerifyObjects(UploadContext& context, StoredRecording recording) {
   RecordingReader reader(context.recording, &context.store);
   const Result<RecordingTimeline> timeline = co_await reader.ListTimeline(recording.id, recording.record);
   if (!timeline) co_return timeline.GetError();
-  if (timeline->segments.size() != recording.record.CountSealedSegments()) {
+  if (timeline->CountReadableSegments() != recording.record.CountSealedSegments()) {
     co_return Error{ErrorCode::kDataCorrupted,
-                    fmt::format("the uploaded index lists {} of {} segments", timeline->segments.size(),
-                                recording.record.CountSealedSegments())};
+                    fmt::format("the uploaded index lists {} of {} segments",
+                                timeline->CountReadableSegments(), recording.record.CountSealedSegments())};
   }
-  for (const TimelineSegment& entry : timeline->segments) {
-    const Result<Segment> segment =
-        co_await reader.FetchSavedSegment(recording.id, recording.record, entry.index);
+  std::vector<uint64_t> indexes = timeline->track_segment_indexes;
+  for (const TimelineSegment& entry : timeline->segments) indexes.push_back(entry.index);
+  for (const uint64_t index : indexes) {
+    const Result<Segment> segment = co_await reader.FetchSavedSegment(recording.id, recording.record, index);
     if (!segment) co_return segment.GetError();
     co_await context.read_pacer.WaitForTurn(context.config.max_rate.GetTransmissionTime(segment->info.size),
                                             kMaxBurst);
   }
   co_return co_await VerifyManifest(context, recording);
-}
-
-Task<Result<bool>> LacksLateAudio(UploadContext& context, StoredRecording recording) {
-  const Result<RecordingTimeline> timeline = co_await ReadUploadTimeline(context, recording.id);
-  if (!timeline) co_return timeline.GetError();
-  for (const TimelineSegment& entry : timeline->segments) {
-    if (!entry.has_earlier_audio) continue;
-    const Result<Segment> segment = co_await context.reader.ReadSavedSegment(recording.id, entry.index);
-    if (!segment) co_return segment.GetError();
-    const Result<std::vector<SegmentTrack>> tracks = DecodeTracks(segment->data);
-    if (!tracks) co_return tracks.GetError();
-    const bool has_late_track = tracks->size() > 2;
-    if (!has_late_track) continue;
-    const ObjectKeys keys(recording.id, *recording.record.upload, recording.record.upload->copy->attempt);
-    const Result<ObjectIndex> index = co_await ReadIndex(context, keys);
-    if (index) co_return !index->includes_late_audio;
-    const ErrorCode code = index.GetError().code;
-    if (code != ErrorCode::kNotFound && code != ErrorCode::kDataCorrupted) co_return index.GetError();
-    co_return true;
-  }
-  co_return false;
 }
 
 Task<Result<std::optional<uint64_t>>> CountIndexedSegments(UploadContext& context, ObjectKeys keys) {

@@ -16,9 +16,6 @@ Task<Result<UploadedCopy>> UploadObjects(UploadContext& context, StoredRecording
 // Reads the objects of the uploaded copy, and fails unless they are intact.
 Task<Status> VerifyObjects(UploadContext& context, StoredRecording recording);
 
-// Returns true if a segment has a late track, unless the uploaded index shows that the MP4 file plays it.
-Task<Result<bool>> LacksLateAudio(UploadContext& context, StoredRecording recording);
-
 // Returns the number of segments in the index of an attempt, or nothing if the store denies having that
 // index.
 Task<Result<std::optional<uint64_t>>> CountIndexedSegments(UploadContext& context, ObjectKeys keys);

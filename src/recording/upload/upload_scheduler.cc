@@ -13,7 +13,7 @@ namespace {
 
 using Change = RecordingCatalog::Change;
 
-// Each holds one part in memory.
+// Each holds two parts in memory.
 constexpr size_t kMaxRunningJobs = 2;
 // A holder waits this long for each live one that ranks before it, which may be unable to reach the store.
 constexpr TimeDelta kTakeoverDelay = 60s;
@@ -22,9 +22,6 @@ constexpr TimeDelta kMaxYieldDuration = kTakeoverDelay + 5s;
 constexpr BackoffPolicy kNodeRetryPolicy = {.initial_delay = 500ms, .max_delay = 15s};
 // Lets the other recordings pass one that always fails.
 constexpr BackoffPolicy kJobRetryPolicy = {.initial_delay = 1s, .max_delay = 5min};
-// An upload of release 0.2.0 is checked for this long, at each start of a holder. Storing the outcome would
-// rewrite the record of every earlier recording.
-constexpr TimeDelta kLateAudioCheckDuration = 7 * 24h;
 
 bool CanUpload(const RecordingRecord& record) {
   return !record.deletion_time && record.GetState() == RecordingState::kStopped &&
@@ -46,12 +43,6 @@ bool MayNeedUpload(const RecordingRecord& record) {
   return CanUpload(record) &&
          (HasNewSegments(record) ||
           record.CountSealedSegments() > CountUploadedSegments(record) + record.lost_segment_count);
-}
-
-bool MayLackLateAudio(const RecordingRecord& record, WallTime now) {
-  return CanUpload(record) && record.upload && record.upload->copy &&
-         !record.upload->copy->includes_late_audio &&
-         now - record.upload->copy->time < kLateAudioCheckDuration;
 }
 
 }  // namespace
@@ -129,8 +120,7 @@ size_t UploadScheduler::ComputeRank(const StoredRecording& recording) const {
 void UploadScheduler::HandleRecord(const StoredRecording& recording, bool has_ledgers) {
   if (IsArchivePage(recording.id)) return;
   const RecordingRecord& record = recording.record;
-  const bool has_work = has_ledgers && (MayNeedUpload(record) || NeedsFinish(record) ||
-                                        MayLackLateAudio(record, recording_context_.scheduler.GetWallTime()));
+  const bool has_work = has_ledgers && (MayNeedUpload(record) || NeedsFinish(record));
   auto entry = jobs_.find(recording.id);
   if (entry != jobs_.end() && entry->second.is_running) {
     entry->second.has_new_work = has_work;
@@ -250,16 +240,12 @@ Task<Result<UploadScheduler::Outcome>> UploadScheduler::RunJob(RecordingId recor
 Task<Result<bool>> UploadScheduler::ShouldUpload(StoredRecording recording) {
   const RecordingRecord& record = recording.record;
   if (NeedsRelocation(record)) co_return true;
-  if (MayLackLateAudio(record, recording_context_.scheduler.GetWallTime())) {
-    const Result<bool> lacks_late_audio = co_await LacksLateAudio(context_, recording);
-    if (!lacks_late_audio || *lacks_late_audio) co_return lacks_late_audio;
-  }
   if (!MayNeedUpload(record)) co_return false;
   if (HasNewSegments(record)) co_return true;
   // The upload may have found a loss that repair has not recorded yet.
   const Result<RecordingTimeline> timeline = co_await ReadUploadTimeline(context_, recording.id);
   if (!timeline) co_return timeline.GetError();
-  co_return timeline->segments.size() > CountUploadedSegments(record);
+  co_return timeline->CountReadableSegments() > CountUploadedSegments(record);
 }
 
 Task<Result<uint32_t>> UploadScheduler::FindUnusedAttempt(StoredRecording recording, UploadState upload) {

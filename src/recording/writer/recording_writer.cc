@@ -60,10 +60,12 @@ Task<Status> RecordingWriter::WriteLedger() {
   Result<StoredRecording> stored = co_await OpenLedger();
   is_open_ = true;
   if (stored) tail_sender_.AddStorageNodes(stored->record.storage_nodes);
-  if (stored) stored = co_await WaitForPredecessors(*stored);
+  // Only memory holds the speech of an outage of the metadata store.
+  if (ledger_id_.IsTrack() && flush_deadline_) flush_deadline_ = context_.scheduler.GetNow() + kFlushTimeout;
+  if (stored && !ledger_id_.IsTrack()) stored = co_await WaitForPredecessors(*stored);
   Status status = kOk;
   if (!stored) status = stored.GetError();
-  if (status) status = co_await AdoptUnsavedTail(*stored);
+  if (status && !ledger_id_.IsTrack()) status = co_await AdoptUnsavedTail(*stored);
   if (stored && std::ranges::count(stored->record.ledgers, LedgerState::kRecovering, &Ledger::state) > 0)
     config_.schedule_check(0s);
   if (status) status = co_await SaveSegments();
@@ -98,17 +100,12 @@ bool RecordingWriter::AddFrame(const FramePointer& frame) {
   return needs_keyframe;
 }
 
-void RecordingWriter::AddAudio(CaptureTime time, const FramePointer& packet) {
-  if (flush_deadline_) return;
-  assembler_.AddAudio(time, packet);
-  tail_sender_.AddAudio(time, *packet);
-}
-
-void RecordingWriter::AddLateAudio(CaptureTime time, const FramePointer& packet) {
-  if (flush_deadline_) return;
-  if (!assembler_.AddLateAudio(time, packet))
-    return context_.counters.Increment("recording_late_audio_overflows");
-  tail_sender_.AddLateAudio(time, *packet);
+bool RecordingWriter::AddTrackSegment(Segment segment) {
+  track_end_time_ = std::max(track_end_time_, segment.info.end_time);
+  const bool is_queued = assembler_.AddSegment(std::move(segment));
+  if (assembler_.HasDroppedFrames()) MarkDroppedFrames();
+  WakeTask();
+  return is_queued;
 }
 
 void RecordingWriter::MarkReducedRate() { MarkDroppedFrames(); }
@@ -162,9 +159,9 @@ std::optional<WallTime> RecordingWriter::GetLastActivityTime() const {
 void RecordingWriter::FinishLedger() {
   if (flush_deadline_) return;
   if (on_finish_) on_finish_();
-  tail_sender_.MarkQueueFlushed();
   flush_deadline_ = context_.scheduler.GetNow() + kFlushTimeout;
-  is_suspended_ ? WakeTask() : SuspendWriting();
+  finish_time_ = context_.scheduler.GetWallTime();
+  is_suspended_ || ledger_id_.IsTrack() ? WakeTask() : SuspendWriting();
 }
 
 void RecordingWriter::SuspendWriting() {
@@ -184,7 +181,7 @@ Task<Status> RecordingWriter::SendTailUntilClosed() {
 }
 
 std::optional<WriterStatus> RecordingWriter::UpdateStatus() {
-  if (is_suspended_) return std::nullopt;
+  if (is_suspended_ || ledger_id_.IsTrack()) return std::nullopt;
   TimeDelta delay{};
   if (const std::shared_ptr<const Segment> segment = assembler_.GetOldestSegment()) {
     delay = assembler_.GetEndTime().value_or(segment->info.end_time) - segment->info.end_time +
@@ -208,7 +205,7 @@ std::optional<WriterStatus> RecordingWriter::UpdateStatus() {
 // It outlasts the flush deadline: without a ledger, nothing would mark the unsaved frames as a gap.
 Task<Result<StoredRecording>> RecordingWriter::OpenLedger() {
   Backoff backoff(kRetryPolicy);
-  const WallTime open_time = context_.scheduler.GetWallTime();
+  const WallTime open_time = config_.open_time.value_or(context_.scheduler.GetWallTime());
   const RecordingCatalog::Mutation append_ledger = [&](RecordingRecord& record) {
     return AppendLedger(record, open_time);
   };
@@ -231,26 +228,30 @@ Result<Change> RecordingWriter::AppendLedger(RecordingRecord& record, WallTime o
       write_set_ = ledger.write_set;
       return Change::kNone;
     }
-    if (!config_.failed_ledger &&
+    if (!config_.failed_ledger && !ledger_id_.IsTrack() && !ledger.IsTrack() &&
         std::pair(ledger.epoch, ledger.writer_sequence) > std::pair(config_.epoch, config_.sequence)) {
       return Error{ErrorCode::kStaleEpoch, fmt::format("epoch={} is superseded by the writer of epoch={}",
                                                        ToInteger(config_.epoch), ToInteger(ledger.epoch))};
     }
   }
   if (config_.failed_ledger) {
-    if (config_.failed_ledger->number + 1 != record.ledgers.size())
+    if (config_.failed_ledger->number != record.FindLastCompositeNumber())
       return Error{ErrorCode::kConflict, "the failed ledger has another successor"};
     if (record.GetState() == RecordingState::kStopped) return CreateStoppedError();
   } else if (record.stop_time) {
-    return CreateStoppedError();
+    // An edge can have speech from before the stop, if it could not open its ledger earlier.
+    if (!ledger_id_.IsTrack() || record.deletion_time || open_time >= *record.stop_time)
+      return CreateStoppedError();
+    FinishLedger();
   }
-  FencePredecessors(record, config_.failed_ledger.has_value());
+  if (!ledger_id_.IsTrack()) FencePredecessors(record, config_.failed_ledger.has_value());
   write_set_ = SelectWriteSet();
   record.ledgers.push_back({.epoch = config_.epoch,
                             .writer = self,
                             .writer_sequence = config_.sequence,
                             .open_time = open_time,
-                            .write_set = write_set_});
+                            .write_set = write_set_,
+                            .has_separate_audio = true});
   return Change::kWrite;
 }
 
@@ -263,8 +264,7 @@ Task<Result<StoredRecording>> RecordingWriter::WaitForPredecessors(StoredRecordi
     return FencePredecessors(record, may_fence_live_writer);
   };
   Backoff backoff(kHandoverPolicy);
-  while (std::ranges::count(std::span(recording.record.ledgers).first(ledger_id_.number), LedgerState::kOpen,
-                            &Ledger::state) > 0) {
+  while (recording.record.CountOpenCompositeLedgers(ledger_id_.number) > 0) {
     last_error_ = "the previous writer is still flushing";
     co_await SleepFor(context_.scheduler, backoff.TakeDelay(context_.scheduler));
     const bool is_flushing = co_await IsPredecessorFlushing(recording.record);
@@ -281,7 +281,9 @@ Task<Result<StoredRecording>> RecordingWriter::WaitForPredecessors(StoredRecordi
 Task<bool> RecordingWriter::IsPredecessorFlushing(RecordingRecord record) {
   std::vector<Task<Result<bool>>> calls;
   for (const Ledger& ledger : std::span(record.ledgers).first(ledger_id_.number)) {
-    if (ledger.state != LedgerState::kOpen || context_.membership.IsRevoked(ledger.writer)) continue;
+    if (ledger.IsTrack() || ledger.state != LedgerState::kOpen ||
+        context_.membership.IsRevoked(ledger.writer))
+      continue;
     calls.push_back(context_.CallNode(
         ledger.writer.id, QueryFlushRequest{ledger.writer, ledger.writer_sequence}, kHandoverTimeout));
   }
@@ -295,7 +297,7 @@ Task<bool> RecordingWriter::IsPredecessorFlushing(RecordingRecord record) {
 Change RecordingWriter::FencePredecessors(RecordingRecord& record, bool may_fence_live_writer) const {
   Change change = Change::kNone;
   for (Ledger& ledger : std::span(record.ledgers).first(ledger_id_.number)) {
-    if (ledger.state != LedgerState::kOpen) continue;
+    if (ledger.IsTrack() || ledger.state != LedgerState::kOpen) continue;
     if (!may_fence_live_writer && !context_.membership.IsRevoked(ledger.writer)) continue;
     ledger.state = LedgerState::kRecovering;
     change = Change::kWrite;
@@ -304,9 +306,9 @@ Change RecordingWriter::FencePredecessors(RecordingRecord& record, bool may_fenc
 }
 
 Task<Status> RecordingWriter::AdoptUnsavedTail(StoredRecording recording) {
-  if (ledger_id_.number == 0) co_return kOk;
-  if (!recording.record.ledgers[ledger_id_.number - 1].HasFailed()) co_return kOk;
-  std::vector<Segment> segments = co_await RecoverUnsavedTails(context_, recording, ledger_id_.number - 1);
+  const std::optional<uint32_t> number = recording.record.FindLastCompositeNumber(ledger_id_.number);
+  if (!number || !recording.record.ledgers[*number].HasFailed()) co_return kOk;
+  std::vector<Segment> segments = co_await RecoverUnsavedTails(context_, recording, *number);
   spdlog::info("event=recording_tail_recovered recording_id={} segment_count={}", recording.id,
                segments.size());
   assembler_.PrependSegments(std::move(segments));
@@ -379,7 +381,8 @@ Task<Status> RecordingWriter::AppendSegment(std::shared_ptr<const Segment> segme
   if (!result) co_return result;
   ++saved_count_;
   tail_sender_.MarkSaved(segment->info);
-  context_.counters.Increment("recording_segments_saved");
+  context_.counters.Increment(ledger_id_.IsTrack() ? "recording_track_segments_saved"
+                                                   : "recording_segments_saved");
   acknowledging_nodes_.clear();
   assembler_.RemoveOldestSegment();
   background_tasks_.AddTask(ConfirmSegments());
@@ -456,7 +459,7 @@ Task<Status> RecordingWriter::CloseLedger() {
     if (stored_ledger != nullptr && stored_ledger->state == LedgerState::kFinished) return Change::kNone;
     const Result<Ledger*> ledger = SealOwnLedger(record);
     if (!ledger) return ledger.GetError();
-    (*ledger)->end_time = assembler_.GetEndTime();
+    (*ledger)->end_time = ledger_id_.IsTrack() ? GetTrackEndTime(record) : assembler_.GetEndTime();
     (*ledger)->last_activity_time = GetLastActivityTime();
     (*ledger)->has_dropped_frames = assembler_.HasLostFrames() || has_dropped_frames_;
     (*ledger)->undecodable_intervals = undecodable_intervals_;
@@ -485,6 +488,12 @@ Result<Ledger*> RecordingWriter::SealOwnLedger(RecordingRecord& record) const {
 std::vector<NodeIdentity> RecordingWriter::SelectWriteSet() {
   return selector_.SelectReplicas(context_.membership.GetLiveNodes(), GetNodeIds(write_set_),
                                   context_.scheduler.GetNow());
+}
+
+// The edge learns of a stop late. A stop at the time of the start follows a backward step of the clock.
+CaptureTime RecordingWriter::GetTrackEndTime(const RecordingRecord& record) const {
+  if (record.stop_time <= record.start_time) return track_end_time_;
+  return track_end_time_ - std::max(0us, finish_time_ - *record.stop_time);
 }
 
 bool RecordingWriter::IsFlushOverdue() const {

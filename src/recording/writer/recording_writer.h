@@ -21,6 +21,8 @@ class RecordingWriter {
     std::function<void(TimeDelta)> schedule_check;
     // Set for a writer without an encoder, which only saves the unsaved tail of this ledger.
     std::optional<LedgerId> failed_ledger;
+    // Of a track ledger: the time of its first packet.
+    std::optional<WallTime> open_time;
   };
 
   RecordingWriter(RecordingContext& context, Config config);
@@ -30,11 +32,8 @@ class RecordingWriter {
 
   // Returns true if the caller should request a keyframe.
   [[nodiscard]] bool AddFrame(const FramePointer& frame);
-  void AddAudio(CaptureTime time, const FramePointer& packet);
-  void AddLateAudio(CaptureTime time, const FramePointer& packet);
-  void AddQueuedAudio(CaptureTime time, const Frame& packet) {
-    if (!flush_deadline_) tail_sender_.AddQueuedAudio(time, packet);
-  }
+  // For a track ledger. Returns false if the segment is dropped.
+  bool AddTrackSegment(Segment segment);
   void MarkReducedRate();
   // See `RecordingSink::MarkUndecodableSource`.
   void MarkUndecodableSource(CaptureTime time, std::optional<CaptureTime> start_time);
@@ -42,7 +41,7 @@ class RecordingWriter {
     last_activity_time_ = std::max(time, last_activity_time_.value_or(time));
   }
   std::optional<WallTime> GetLastActivityTime() const;
-  // `callback` runs at the start of the first `FinishLedger`, and may still add audio.
+  // `callback` runs at the start of the first `FinishLedger`, and may still add a track segment.
   void SetFinishCallback(std::function<void()> callback) { on_finish_ = std::move(callback); }
   // See `RecordingSink::SuspendWriting`.
   void SuspendWriting();
@@ -53,8 +52,9 @@ class RecordingWriter {
   bool AdoptsTail(const LedgerId& ledger_id) const { return config_.failed_ledger == ledger_id; }
   // The saved segments that readers may be told of.
   uint32_t GetConfirmedCount() const { return confirmed_count_; }
-  // Returns nothing while the writer is suspended or finishing.
+  // Returns nothing for a track ledger, and while the writer is suspended or finishing.
   std::optional<WriterStatus> UpdateStatus();
+  bool IsFinished() const { return flush_deadline_ || is_closing_; }
 
  private:
   Task<Result<StoredRecording>> OpenLedger();
@@ -82,6 +82,7 @@ class RecordingWriter {
   Result<Ledger*> SealOwnLedger(RecordingRecord& record) const;
 
   std::vector<NodeIdentity> SelectWriteSet();
+  CaptureTime GetTrackEndTime(const RecordingRecord& record) const;
   bool IsFlushOverdue() const;
   bool IsEncoderStalled(TimeDelta min_duration) const;
   void WakeTask();
@@ -97,6 +98,8 @@ class RecordingWriter {
   TimeDelta append_timeout_;
   std::optional<Timestamp> flush_deadline_;
   std::function<void()> on_finish_;
+  CaptureTime track_end_time_;
+  WallTime finish_time_;
 
   std::vector<NodeIdentity> write_set_;
   // True while the metadata store may hold another write set. No segment can then be saved.

@@ -1,10 +1,8 @@
 #include "recording/writer/unsaved_tail.h"
 
 #include <algorithm>
-#include <array>
 
 #include "base/hash.h"
-#include "media/model/audio_packet.h"
 #include "recording/repair/ledger_recovery.h"
 #include "recording/repair/replica_client.h"
 
@@ -14,8 +12,6 @@ namespace {
 // The most that a crash loses, besides the failover. A shorter interval costs messages, and sends more of
 // each segment twice.
 constexpr TimeDelta kSendInterval = 490ms;
-// Two seconds, for a composite that has audio and no video.
-constexpr size_t kMaxUnsentAudioCount = 100;
 // Of one ledger at its replica. Newer frames are dropped.
 constexpr size_t kMaxTailBytes = SegmentAssembler::kMaxQueuedBytes * 5 / 4;
 // With one more frame of kMaxFrameSize, a response still fits in a message between nodes.
@@ -35,8 +31,6 @@ constexpr TimeDelta kProbeTimeout = 1s;
 constexpr TimeDelta kRecoveryTimeout = 4s;
 constexpr TimeDelta kRecoveryRetryInterval = 1s;
 
-constexpr std::array kPacketLists = {&TailFrames::late_audio, &TailFrames::queued_audio};
-
 struct StoreTailMessage {
   static constexpr MessageType kType{"recording.store_tail", Lane::kBulk};
 
@@ -52,7 +46,7 @@ struct ReadTailRequest {
   using Response = TailFrames;
 
   LedgerId ledger_id;
-  // The response has the video from this time on, until its size reaches `max_byte_count`, and its audio.
+  // The response has the video from this time on, until its size reaches `max_byte_count`.
   CaptureTime start_time;
   uint32_t max_byte_count = kMaxPageBytes;
   RONDE_SERIALIZE(ledger_id, start_time, max_byte_count)
@@ -61,11 +55,6 @@ struct ReadTailRequest {
 size_t CountBytes(const TailFrames& frames) {
   size_t byte_count = 0;
   for (const Frame& frame : frames.video) byte_count += sizeof(Frame) + frame.payload.size();
-  for (const auto& [time, packet] : frames.audio) byte_count += sizeof(Frame) + packet.payload.size();
-  for (const auto list : kPacketLists) {
-    for (const LateAudioPacket& entry : frames.*list)
-      byte_count += sizeof(Frame) + entry.packet.payload.size();
-  }
   return byte_count;
 }
 
@@ -76,41 +65,17 @@ TailFrames ReadPage(const TailFrames& frames, const ReadTailRequest& request) {
   auto frame = std::ranges::lower_bound(frames.video, request.start_time, {}, GetCaptureTime);
   for (size_t byte_count = 0; frame != frames.video.end() && byte_count < request.max_byte_count; ++frame)
     byte_count += sizeof(Frame) + page.video.emplace_back(*frame).payload.size();
-  const CaptureTime end_time = frame != frames.video.end() ? GetCaptureTime(*frame) : CaptureTime::max();
-  page.is_queue_flushed = frames.is_queue_flushed && frame == frames.video.end();
-  std::ranges::copy_if(frames.audio, std::back_inserter(page.audio), [&](const auto& entry) {
-    return entry.first >= request.start_time && entry.first < end_time;
-  });
-  for (const auto list : kPacketLists) {
-    std::ranges::copy_if(frames.*list, std::back_inserter(page.*list), [&](const LateAudioPacket& entry) {
-      return entry.video_time >= request.start_time && entry.video_time < end_time;
-    });
-  }
   return page;
 }
 
-// Of two elements with the same time, one is kept.
-template <typename Element>
-void MergeByTime(std::vector<Element> source, std::vector<Element>& destination, auto get_time) {
-  const auto previous_count = std::ssize(destination);
-  std::ranges::move(source, std::back_inserter(destination));
-  std::ranges::inplace_merge(destination, destination.begin() + previous_count, {}, get_time);
-  destination.erase(std::ranges::unique(destination, {}, get_time).begin(), destination.end());
-}
-
+// Of two frames with the same time, one is kept.
 void MergeFrames(TailFrames source, TailFrames& destination) {
   destination.last_activity_time = std::max(destination.last_activity_time, source.last_activity_time);
-  destination.is_queue_flushed |= source.is_queue_flushed;
-  MergeByTime(std::move(source.video), destination.video, GetCaptureTime);
-  MergeByTime(std::move(source.audio), destination.audio, &std::pair<CaptureTime, Frame>::first);
-  for (const auto list : kPacketLists)
-    MergeByTime(std::move(source.*list), destination.*list, &LateAudioPacket::GetSortKey);
-}
-
-void InsertPacket(LateAudioPacket entry, std::vector<LateAudioPacket>& entries) {
-  const auto successor =
-      std::ranges::upper_bound(entries, entry.GetSortKey(), {}, &LateAudioPacket::GetSortKey);
-  entries.insert(successor, std::move(entry));
+  std::vector<Frame>& frames = destination.video;
+  const auto previous_count = std::ssize(frames);
+  std::ranges::move(source.video, std::back_inserter(frames));
+  std::ranges::inplace_merge(frames, frames.begin() + previous_count, {}, GetCaptureTime);
+  frames.erase(std::ranges::unique(frames, {}, GetCaptureTime).begin(), frames.end());
 }
 
 // A holder may have left the write set, and a closed ledger has none.
@@ -162,13 +127,16 @@ std::vector<LedgerId> ListFailedLedgers(const RecordingContext& context, const S
                                         uint32_t last_number) {
   const RecordingRecord& record = recording.record;
   std::vector<LedgerId> ledger_ids = {record.GetLedgerId(recording.id, last_number)};
-  for (uint32_t number = last_number; number > 0 && ledger_ids.size() < kMaxTailCount; --number) {
-    const Ledger& previous = record.ledgers[number - 1];
+  while (ledger_ids.size() < kMaxTailCount) {
+    const uint32_t number = ledger_ids.back().number;
+    const std::optional<uint32_t> previous_number = record.FindLastCompositeNumber(number);
+    if (!previous_number) break;
+    const Ledger& previous = record.ledgers[*previous_number];
     const bool has_failed = previous.HasFailed() || (previous.state == LedgerState::kOpen &&
                                                      context.membership.IsRevoked(previous.writer));
     if (!has_failed || context.scheduler.GetWallTime() - record.ledgers[number].open_time > kTailLifetime)
       break;
-    ledger_ids.push_back(record.GetLedgerId(recording.id, number - 1));
+    ledger_ids.push_back(record.GetLedgerId(recording.id, *previous_number));
   }
   return ledger_ids;
 }
@@ -219,55 +187,13 @@ Task<std::optional<SegmentInfo>> WaitForLastSegment(RecordingContext& context, L
   }
 }
 
-// Adds the packets that were queued for a mix after `mixed_time`. As at a stop, each speaker's backlog is
-// moved back to end at that time.
-void AddUnmixedPackets(std::vector<LateAudioPacket> entries, CaptureTime mixed_time,
-                       SegmentAssembler& assembler) {
-  struct Backlog {
-    TimeDelta shift;
-    CaptureTime max_time;
-  };
-  std::map<ParticipantId, Backlog> backlogs;
-  for (; !entries.empty() && entries.back().time > mixed_time; entries.pop_back()) {
-    LateAudioPacket& entry = entries.back();
-    Backlog& backlog =
-        backlogs.try_emplace(entry.packet.participant_id, Backlog{entry.time - mixed_time, mixed_time})
-            .first->second;
-    // Two packets that the mixer would have merged have the same `time`.
-    const CaptureTime time = std::min(entry.time - backlog.shift, backlog.max_time);
-    backlog.max_time = time - kAudioPacketDuration;
-    std::ignore = assembler.AddLateAudio(time, std::make_shared<Frame>(std::move(entry.packet)));
-  }
-}
-
 std::vector<Segment> AssembleTail(TailFrames frames, CaptureTime end_time) {
   std::vector<Segment> segments;
   SegmentAssembler assembler;
   assembler.SetLastActivityTime(frames.last_activity_time);
-  // The assembler holds a limited duration of audio, so the tracks are interleaved.
-  auto packet = frames.audio.begin();
-  auto late_packet = frames.late_audio.begin();
-  const auto add_audio = [&](CaptureTime audio_end_time) {
-    for (; packet != frames.audio.end() && packet->first < audio_end_time; ++packet)
-      assembler.AddAudio(packet->first, std::make_shared<Frame>(std::move(packet->second)));
-  };
-  const auto add_late_audio = [&](CaptureTime video_end_time) {
-    for (; late_packet != frames.late_audio.end() && late_packet->video_time < video_end_time; ++late_packet)
-      std::ignore =
-          assembler.AddLateAudio(late_packet->time, std::make_shared<Frame>(std::move(late_packet->packet)));
-  };
   for (Frame& frame : frames.video) {
     if (GetCaptureTime(frame) >= end_time) break;
-    add_late_audio(GetCaptureTime(frame));
-    add_audio(GetCaptureTime(frame) + kSegmentAudioLag);
     std::ignore = assembler.AddFrame(std::make_shared<Frame>(std::move(frame)));
-  }
-  add_late_audio(end_time);
-  if (frames.is_queue_flushed) {
-    add_late_audio(CaptureTime::max());
-    add_audio(CaptureTime::max());
-  } else if (const std::optional<CaptureTime> tail_end_time = assembler.GetEndTime()) {
-    AddUnmixedPackets(std::move(frames.queued_audio), *tail_end_time - kAudioPacketDuration, assembler);
   }
   for (assembler.FlushSegment(); assembler.GetOldestSegment(); assembler.RemoveOldestSegment())
     segments.emplace_back(*assembler.GetOldestSegment()).info.is_from_predecessor = true;
@@ -278,28 +204,9 @@ std::vector<Segment> AssembleTail(TailFrames frames, CaptureTime end_time) {
 
 void TailFrames::EraseSavedFrames(CaptureTime end_time) {
   std::erase_if(video, [&](const Frame& frame) { return frame.position.capture_time < end_time; });
-  std::erase_if(audio, [&](const auto& entry) { return entry.first < end_time - kSegmentAudioLag; });
-  std::erase_if(late_audio, [&](const LateAudioPacket& entry) { return entry.video_time < end_time; });
 }
 
-void TailSender::AddFrame(const Frame& frame) {
-  frames_.video.push_back(frame);
-  last_frame_time_ = GetCaptureTime(frame);
-}
-
-void TailSender::AddAudio(CaptureTime time, const Frame& packet) {
-  if (frames_.audio.size() == kMaxUnsentAudioCount) frames_.audio.erase(frames_.audio.begin());
-  frames_.audio.emplace_back(time, packet);
-}
-
-void TailSender::AddLateAudio(CaptureTime time, const Frame& packet) {
-  InsertPacket({std::max(last_frame_time_, time + kSegmentAudioLag), time, packet}, frames_.late_audio);
-}
-
-void TailSender::AddQueuedAudio(CaptureTime time, const Frame& packet) {
-  InsertPacket({time + kSegmentAudioLag, time, packet}, frames_.queued_audio);
-  queue_end_time_ = std::max(queue_end_time_, time);
-}
+void TailSender::AddFrame(const Frame& frame) { frames_.video.push_back(frame); }
 
 void TailSender::MarkSaved(const SegmentInfo& segment) {
   if (segment.is_from_predecessor) return;
@@ -309,16 +216,7 @@ void TailSender::MarkSaved(const SegmentInfo& segment) {
   sent_frames_.EraseSavedFrames(segment.end_time);
 }
 
-bool TailSender::IsSendDue() const {
-  if (frames_.video.empty()) return false;
-  const auto is_due = [&](CaptureTime time) { return last_frame_time_ - time >= kSendInterval; };
-  // The gap of a crash would not cover the time of late or queued audio. The first message waits for the
-  // write set.
-  return is_due(GetCaptureTime(frames_.video.front())) ||
-         (copier_.GetHolder() != NodeIdentity{} &&
-          (queue_end_time_ > last_frame_time_ ||
-           std::ranges::any_of(frames_.late_audio, is_due, &LateAudioPacket::time)));
-}
+bool TailSender::IsSendDue() const { return GetDuration(frames_) >= kSendInterval; }
 
 void TailSender::SendFrames(const LedgerId& ledger_id, std::vector<NodeIdentity> write_set) {
   StoreTailMessage message{ledger_id, saved_end_time_, std::exchange(frames_, {})};
@@ -341,7 +239,7 @@ bool TailCopier::CanHoldTail(const RecordingContext& context, const NodeIdentity
          !unresponsive_nodes_.contains(node);
 }
 
-// No writer has the sequence 0. A registered node, also of release 0.2.0, answers that without its disk or
+// No writer has the sequence 0. A registered node answers that without its disk or
 // its bulk lane.
 void TailCopier::ProbeNodes(RecordingContext& context, TimeDelta timeout) {
   std::set<NodeIdentity> nodes = unresponsive_nodes_;
@@ -465,8 +363,11 @@ Task<std::vector<Segment>> RecoverUnsavedTails(RecordingContext& context, Stored
   const Timestamp deadline = context.scheduler.GetNow() + (has_backlog ? kFlushTimeout : kRecoveryTimeout);
   std::vector<Segment> segments;
   CaptureTime saved_end_time;
+  uint32_t number = last_number;
   for (uint32_t index = 0; index < tails.size(); ++index) {
-    const uint32_t number = last_number - index;
+    if (index > 0) number = *record.FindLastCompositeNumber(number);
+    const auto successor =
+        std::ranges::find(record.ledgers.begin() + number + 1, record.ledgers.end(), false, &Ledger::IsTrack);
     Channel<std::optional<SegmentInfo>> results;
     TaskSet tasks(context.scheduler);
     tasks.AddTask((has_backlog ? WaitForLastSegment : FindLastSegment)(
@@ -483,7 +384,7 @@ Task<std::vector<Segment>> RecoverUnsavedTails(RecordingContext& context, Stored
     // times can lead the cluster clock, since they follow no step or slew.
     const CaptureTime end_time = context.membership.IsRevoked(record.ledgers[number].writer)
                                      ? CaptureTime::max()
-                                     : CaptureTime(record.ledgers[number + 1].open_time.time_since_epoch());
+                                     : ToCaptureTime(successor->open_time);
     std::vector<Segment> tail_segments = AssembleTail(std::move(tails[index]), end_time);
     for (Segment& segment : tail_segments) segment.info.skipped_ledger_count = static_cast<uint8_t>(index);
     segments.insert(segments.begin(), std::move_iterator(tail_segments.begin()),

@@ -14,31 +14,13 @@ namespace ronde {
 // duration of a full buffer.
 inline constexpr TimeDelta kFlushTimeout = 100s;
 
-struct LateAudioPacket {
-  // It is saved with the segment that has the video of this time.
-  CaptureTime video_time;
-  CaptureTime time;
-  Frame packet;
-
-  auto GetSortKey() const { return std::tuple(video_time, packet.participant_id, packet.position, time); }
-  RONDE_SERIALIZE(video_time, time, packet)
-};
-
-// Each list is in the order of time.
 struct TailFrames {
-  std::vector<Frame> video;
-  std::vector<std::pair<CaptureTime, Frame>> audio;
-  std::vector<LateAudioPacket> late_audio;
-  // See `RecordingSink::MarkActivity`. Release 0.2.0 does not keep it.
-  std::optional<CaptureTime> last_activity_time;
-  // See `RecordingSink::ReplicateQueuedAudio`. Release 0.2.0 does not keep it.
-  std::vector<LateAudioPacket> queued_audio;
-  // The writer has finished, so `audio` and `late_audio` contain the mix of `queued_audio`.
-  bool is_queue_flushed = false;
+  std::vector<Frame> video;                       // In the order of time.
+  std::optional<CaptureTime> last_activity_time;  // See `RecordingSink::MarkActivity`.
 
   // Erases what a segment that ends at `end_time`, or an earlier one, contains.
   void EraseSavedFrames(CaptureTime end_time);
-  RONDE_SERIALIZE(video, audio, late_audio, last_activity_time, queued_audio, is_queue_flushed)
+  RONDE_SERIALIZE(video, last_activity_time)
 };
 
 // Selects the other node that holds a tail, and sends it the frames that it lacks.
@@ -79,10 +61,6 @@ class TailSender {
   explicit TailSender(RecordingContext& context) : context_(context) {}
 
   void AddFrame(const Frame& frame);
-  void AddAudio(CaptureTime time, const Frame& packet);
-  void AddLateAudio(CaptureTime time, const Frame& packet);
-  void AddQueuedAudio(CaptureTime time, const Frame& packet);
-  void MarkQueueFlushed() { frames_.is_queue_flushed = true; }
   void SetLastActivityTime(CaptureTime time) { frames_.last_activity_time = time; }
   void MarkSaved(const SegmentInfo& segment);
   void AddStorageNodes(const std::set<NodeId>& nodes) { copier_.AddStorageNodes(nodes); }
@@ -95,8 +73,6 @@ class TailSender {
   // Until they are saved, for the next holder.
   TailFrames sent_frames_;
   CaptureTime saved_end_time_;
-  CaptureTime last_frame_time_;
-  CaptureTime queue_end_time_;
   TailCopier copier_;
 };
 

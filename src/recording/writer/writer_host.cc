@@ -1,5 +1,7 @@
 #include "recording/writer/writer_host.h"
 
+#include "recording/writer/track_recorder.h"
+
 namespace ronde {
 namespace {
 
@@ -17,10 +19,7 @@ class WriterSink : public RecordingSink {
       : writer_(std::move(writer)), request_keyframe_(std::move(request_keyframe)) {}
 
   ~WriterSink() override {
-    const auto writer = writer_.lock();
-    if (!writer) return;
-    writer->SetFinishCallback(nullptr);
-    writer->FinishLedger();
+    if (const auto writer = writer_.lock()) writer->FinishLedger();
   }
 
   void WriteFrame(const FramePointer& frame) override {
@@ -40,23 +39,8 @@ class WriterSink : public RecordingSink {
     if (const auto writer = writer_.lock()) writer->MarkActivity(time);
   }
 
-  void WriteAudio(CaptureTime time, const FramePointer& packet) override {
-    if (const auto writer = writer_.lock()) writer->AddAudio(time, packet);
-  }
-
-  void ReplicateQueuedAudio(CaptureTime time, const Frame& packet) override {
-    if (const auto writer = writer_.lock()) writer->AddQueuedAudio(time, packet);
-  }
-  void WriteLateAudio(CaptureTime time, const FramePointer& packet) override {
-    if (const auto writer = writer_.lock()) writer->AddLateAudio(time, packet);
-  }
-
   void SuspendWriting() override {
     if (const auto writer = writer_.lock()) writer->SuspendWriting();
-  }
-
-  void SetFinishCallback(std::function<void()> callback) override {
-    if (const auto writer = writer_.lock()) writer->SetFinishCallback(std::move(callback));
   }
 
  private:
@@ -109,8 +93,13 @@ std::unique_ptr<RecordingSink> WriterHost::CreateWriter(const RecordingId& recor
   return std::make_unique<WriterSink>(StartWriter({recording_id, epoch}), std::move(request_keyframe));
 }
 
+std::unique_ptr<SpeechSink> WriterHost::CreateSpeechSink() {
+  return std::make_unique<TrackRecorder>(context_.scheduler, context_.counters,
+                                         std::bind_front(&WriterHost::StartWriter, this));
+}
+
 Task<Status> WriterHost::AdoptTail(StoredRecording recording) {
-  const auto number = static_cast<uint32_t>(recording.record.ledgers.size() - 1);
+  const auto number = *recording.record.FindLastCompositeNumber();
   const bool has_tail = co_await HasUnsavedTail(context_, recording, number);
   if (!has_tail) co_return kOk;
   const LedgerId ledger_id = recording.record.GetLedgerId(recording.id, number);

@@ -20,6 +20,8 @@ class WriterHost {
 
   std::unique_ptr<RecordingSink> CreateWriter(const RecordingId& recording_id, Epoch epoch,
                                               std::function<void()> request_keyframe);
+  // The sink must not outlive this object.
+  std::unique_ptr<SpeechSink> CreateSpeechSink();
   size_t GetWriterCount() const { return writers_.size(); }
 
  private:
@@ -31,9 +33,9 @@ class WriterHost {
   };
 
   std::shared_ptr<RecordingWriter> StartWriter(RecordingWriter::Config config);
-  // The writer of the last ledger of `recording` is gone and has no successor. If it left unsaved frames,
-  // this starts a writer for them. It waits for that one's ledger, without which the recording could count as
-  // stopped.
+  // The writer of the last composite ledger of `recording` is gone and has no successor. If it left unsaved
+  // frames, this starts a writer for them. It waits for that one's ledger, without which the recording could
+  // count as stopped.
   Task<Status> AdoptTail(StoredRecording recording);
   // Returns kNotFound if the writer has ended.
   Result<Entry*> FindWriter(const NodeIdentity& node, uint64_t sequence);

@@ -1,0 +1,147 @@
+#include "recording/model/track_assembler.h"
+
+#include <algorithm>
+
+#include "media/model/recording_sink.h"
+
+namespace ronde {
+namespace {
+
+using std::chrono::abs;
+
+// Of one speaker. Only the wait for a call's state takes longer than kMaxAudioLateness.
+constexpr size_t kMaxArrivalCount = 30s / kAudioPacketDuration;
+// Keeps the quiet end of a word.
+constexpr TimeDelta kSpeechHangover = 300ms;
+// A later packet waits for one that is on time, or else for kMaxAudioLateness, after which the step of the
+// transit time counts as lasting. An RTP clock that has paused causes such a step.
+constexpr TimeDelta kMaxJitter = 60ms;
+// A speaker's first packets can end a stall. They wait until their transit time has not fallen by
+// kMinBurstProgress for kBurstTimeout, which exceeds the longest packet of a sender.
+constexpr TimeDelta kBurstTimeout = 200ms;
+constexpr TimeDelta kMinBurstProgress = 10ms;
+// The transit time follows a sender's clock that is slow by up to 2%.
+constexpr int kMaxDriftDivisor = 50;
+// A speaker's distance from its due time is corrected in a pause from the first of these, in speech by one
+// packet per kCorrectionInterval from the second, and by any interruption of the speech from the third.
+constexpr TimeDelta kMaxPauseError = 25ms;
+constexpr TimeDelta kMaxSpeechError = 40ms;
+constexpr TimeDelta kMaxError = 200ms;
+constexpr TimeDelta kCorrectionInterval = 500ms;
+// A speaker's transit time is kept for this long after its last packet.
+constexpr TimeDelta kSpeakerLifetime = 10min;
+
+CaptureTime RoundToPacket(CaptureTime time) { return std::chrono::round<AudioPacketCount>(time); }
+
+}  // namespace
+
+void TrackAssembler::AddPacket(const std::string& identity, const FramePointer& packet, bool is_selected,
+                               CaptureTime now) {
+  Speaker& speaker = speakers_[{packet->participant_id, packet->position.generation}];
+  if (speaker.identity.empty()) speaker.identity = identity;
+  if (speaker.arrivals.size() == kMaxArrivalCount) {
+    MarkDroppedPacket(speaker.arrivals.front().time);
+    RemoveFirstArrival(speaker);
+  }
+  const CaptureTime capture_time = packet->position.capture_time;
+  if (IsSpeechLevel(packet->audio_level)) {
+    speaker.last_speech_time = capture_time;
+    ++speech_packet_count_;
+  }
+  const bool is_speech =
+      packet->audio_level < kSilentAudioLevel && capture_time <= speaker.last_speech_time + kSpeechHangover;
+  speaker.arrivals.push_back({packet, now, is_selected || is_speech});
+  speaker.last_arrival_time = now;
+}
+
+Segment TrackAssembler::CutSegment(CaptureTime min_time, CaptureTime now, bool is_last,
+                                   std::vector<std::string>& identities) {
+  std::erase_if(speakers_, [&](const auto& entry) {
+    return entry.second.arrivals.empty() && now - entry.second.last_arrival_time > kSpeakerLifetime;
+  });
+  SpeechTracks tracks;
+  CaptureTime start_time = now;
+  for (auto& [key, speaker] : speakers_) {
+    PlaceArrivals(speaker, min_time, is_last ? CaptureTime::max() : now, tracks);
+    if (is_last) continue;
+    // A speaker that has ceased to send may have a stalled uplink.
+    if (speaker.time && (!speaker.arrivals.empty() || now - speaker.last_arrival_time <= kMaxAudioLateness)) {
+      start_time = std::min(start_time, *speaker.time);
+    } else if (!speaker.arrivals.empty()) {
+      start_time = std::min(start_time, speaker.arrivals.front().packet->position.capture_time +
+                                            speaker.arrivals.back().GetTransitTime());
+    }
+  }
+  for (const auto& [identity, packets] : tracks) identities.push_back(identity);
+  Segment segment = EncodeTrackSegment(std::move(tracks), std::max(start_time, min_time), now);
+  segment.info.follows_dropped_frames = std::exchange(drop_time_, CaptureTime::min()) >= min_time;
+  return segment;
+}
+
+void TrackAssembler::PlaceArrivals(Speaker& speaker, CaptureTime min_time, CaptureTime now,
+                                   SpeechTracks& tracks) {
+  // For each arrival, the `least_delayed` of it and the later ones.
+  std::vector<const Arrival*> least_delayed(speaker.arrivals.size());
+  TimeDelta min_transit_time = TimeDelta::max();
+  for (size_t index = least_delayed.size(); index-- > 0;) {
+    const Arrival& arrival = speaker.arrivals[index];
+    min_transit_time = std::min(min_transit_time, arrival.GetTransitTime());
+    least_delayed[index] =
+        arrival.GetTransitTime() - min_transit_time < kMinBurstProgress ? &arrival : least_delayed[index + 1];
+  }
+  for (const Arrival* reference : least_delayed) {
+    if (!UpdateTransitTime(speaker, *reference, now)) return;
+    const Arrival& arrival = speaker.arrivals.front();
+    const std::optional<CaptureTime> time = PlacePacket(speaker, *arrival.packet);
+    if (time && *time >= min_time && arrival.should_save)
+      tracks[speaker.identity].push_back({*time, arrival.packet->audio_level, arrival.packet->payload});
+    RemoveFirstArrival(speaker);
+  }
+}
+
+void TrackAssembler::RemoveFirstArrival(Speaker& speaker) {
+  if (IsSpeechLevel(speaker.arrivals.front().packet->audio_level)) --speech_packet_count_;
+  speaker.arrivals.pop_front();
+}
+
+bool TrackAssembler::UpdateTransitTime(Speaker& speaker, const Arrival& least_delayed, CaptureTime now) {
+  const Arrival& arrival = speaker.arrivals.front();
+  if (speaker.transit_time) {
+    const TimeDelta elapsed_time =
+        std::max(0us, arrival.packet->position.capture_time - speaker.capture_time);
+    const TimeDelta max_transit_time = *speaker.transit_time + elapsed_time / kMaxDriftDivisor;
+    if (arrival.GetTransitTime() <= max_transit_time + kMaxJitter) {
+      speaker.transit_time = std::min(arrival.GetTransitTime(), max_transit_time);
+      return true;
+    }
+    if (least_delayed.GetTransitTime() <= max_transit_time + kMaxJitter) return true;
+  }
+  if (now < (speaker.transit_time ? arrival.time + kMaxAudioLateness : least_delayed.time + kBurstTimeout))
+    return false;
+  speaker.transit_time = least_delayed.GetTransitTime();
+  return true;
+}
+
+std::optional<CaptureTime> TrackAssembler::PlacePacket(Speaker& speaker, const Frame& packet) {
+  const CaptureTime capture_time = packet.position.capture_time;
+  const TimeDelta step = std::max<TimeDelta>(
+      kAudioPacketDuration,
+      std::chrono::round<AudioPacketCount>(capture_time - std::exchange(speaker.capture_time, capture_time)));
+  const CaptureTime due_time = capture_time + *speaker.transit_time + packet.sync_delay;
+  if (!speaker.time) return speaker.time = RoundToPacket(due_time);
+
+  CaptureTime time = *speaker.time + step;
+  const TimeDelta error = due_time - time;
+  const bool is_pause = step > kAudioPacketDuration || !IsSpeechLevel(packet.audio_level);
+  if ((is_pause && abs(error) > kMaxPauseError) || error > kMaxError) {
+    time = RoundToPacket(due_time);
+    if (IsSpeechLevel(packet.audio_level)) time = std::max(time, *speaker.time + kAudioPacketDuration);
+  } else if (abs(error) > kMaxSpeechError && capture_time - speaker.correction_time >= kCorrectionInterval) {
+    speaker.correction_time = capture_time;
+    time += error > 0us ? kAudioPacketDuration : -kAudioPacketDuration;
+  }
+  if (time <= *speaker.time) return std::nullopt;
+  return speaker.time = time;
+}
+
+}  // namespace ronde

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "recording/model/track_segment.h"
+
+namespace ronde {
+
+// Places the packets of one edge's speakers on a recording's timeline, and cuts them into track segments
+// (docs/develop/audio.md). A packet's transit time is its arrival time minus its capture time, and so
+// includes the offset of the sender's clock. A packet is placed at its capture time plus the speaker's least
+// recent transit time and its `sync_delay`. All `now` arguments are on the recording's timeline.
+class TrackAssembler {
+ public:
+  // Takes every packet of a speaker in order. One that is not `is_selected` is saved only as part of speech.
+  void AddPacket(const std::string& identity, const FramePointer& packet, bool is_selected, CaptureTime now);
+  void MarkDroppedPacket(CaptureTime arrival_time) { drop_time_ = std::max(drop_time_, arrival_time); }
+  // True if a packet at the speech level is waiting.
+  bool HasSpeech() const { return speech_packet_count_ > 0; }
+  // Returns the packets whose time is known, except those before `min_time`. With `is_last`, those are all.
+  // Appends their identities to `identities`.
+  Segment CutSegment(CaptureTime min_time, CaptureTime now, bool is_last,
+                     std::vector<std::string>& identities);
+
+ private:
+  struct Arrival {
+    FramePointer packet;
+    CaptureTime time;
+    bool should_save = false;
+
+    TimeDelta GetTransitTime() const { return time - packet->position.capture_time; }
+  };
+  struct Speaker {
+    std::string identity;
+    std::deque<Arrival> arrivals;  // Not placed yet.
+    CaptureTime last_arrival_time;
+    CaptureTime last_speech_time = CaptureTime::min();  // A capture time.
+    // Of a packet that is on time.
+    std::optional<TimeDelta> transit_time;
+    // Of the last packet that was placed.
+    CaptureTime capture_time;
+    std::optional<CaptureTime> time;
+    CaptureTime correction_time;
+  };
+
+  // `least_delayed` is the first of the speaker's arrivals that has about their least transit time. Returns
+  // false if later packets must decide the time of the first arrival.
+  static bool UpdateTransitTime(Speaker& speaker, const Arrival& least_delayed, CaptureTime now);
+  // Returns nothing for a packet that is dropped to reduce the speaker's delay.
+  static std::optional<CaptureTime> PlacePacket(Speaker& speaker, const Frame& packet);
+  void PlaceArrivals(Speaker& speaker, CaptureTime min_time, CaptureTime now, SpeechTracks& tracks);
+  void RemoveFirstArrival(Speaker& speaker);
+
+  // By participant and generation, each of which has its own capture timeline.
+  std::map<std::pair<ParticipantId, uint32_t>, Speaker> speakers_;
+  size_t speech_packet_count_ = 0;
+  // The arrival time of the last packet that was dropped since the last segment.
+  CaptureTime drop_time_ = CaptureTime::min();
+};
+
+}  // namespace ronde

@@ -1,0 +1,175 @@
+#include "recording/model/track_assembler.h"
+
+#include <gmock/gmock.h>
+
+namespace ronde {
+namespace {
+
+using testing::Each;
+using testing::Le;
+
+// One microphone, whose clock is unrelated to the recording's. A packet's payload is its index.
+class TrackAssemblerTest : public testing::Test {
+ protected:
+  // One packet is sent per `interval`, and none arrives before `earliest_arrival`.
+  void ScheduleSpeech(TimeDelta start_time, TimeDelta end_time, TimeDelta interval = 20ms,
+                      TimeDelta earliest_arrival = 0s) {
+    for (int index = 0; start_time + index * interval < end_time; ++index) {
+      Frame packet{.position = {1, capture_origin + start_time + index * 20ms}, .audio_level = audio_level};
+      AppendBigEndian<uint32_t>(packet.payload, send_times.size());
+      send_times.push_back(start_time + index * interval);
+      arrivals.emplace(std::max(earliest_arrival, send_times.back()),
+                       std::make_shared<Frame>(std::move(packet)));
+    }
+  }
+
+  // Returns how far each saved packet is from the time at which it was sent.
+  std::vector<int64_t> MeasureOffsetsMs(TimeDelta stop_time, size_t max_dropped_count = 0,
+                                        bool is_selected = true) {
+    TrackAssembler assembler;
+    std::vector<int64_t> offsets_ms;
+    CaptureTime end_time;
+    CaptureTime segment_start_time;
+    for (TimeDelta now = 0s; now < stop_time;) {
+      now = std::min<TimeDelta>(now + 490ms, stop_time);
+      for (; !arrivals.empty() && arrivals.begin()->first <= now; arrivals.erase(arrivals.begin()))
+        assembler.AddPacket("a", arrivals.begin()->second, is_selected, kOrigin + arrivals.begin()->first);
+      std::vector<std::string> identities;
+      const Segment segment =
+          assembler.CutSegment(kOrigin + min_time, kOrigin + now, now == stop_time, identities);
+      SpeechTracks tracks = *DecodeTrackSegment(segment.data);
+      for (const SpeechPacket& packet : tracks["a"]) {
+        EXPECT_GE(packet.time, std::exchange(end_time, packet.time + kAudioPacketDuration));
+        EXPECT_GE(packet.time, segment.info.start_time);
+        EXPECT_LE(end_time, segment.info.end_time);
+        early_packet_count += packet.time + kAudioPacketDuration < segment_start_time ? 1 : 0;
+        const TimeDelta send_time = send_times.at(LoadBigEndian<uint32_t>(packet.payload.data()));
+        offsets_ms.push_back(std::abs((packet.time - kOrigin - send_time) / 1ms));
+      }
+      segment_start_time = segment.info.start_time;
+    }
+    EXPECT_GE(offsets_ms.size() + max_dropped_count, send_times.size());
+    return offsets_ms;
+  }
+
+  static constexpr CaptureTime kOrigin{1'799'360'000s};
+  CaptureTime capture_origin{5h};
+  uint8_t audio_level = 20;
+  TimeDelta min_time{};
+  std::vector<TimeDelta> send_times;
+  std::multimap<TimeDelta, FramePointer> arrivals;
+  // Those that precede the start time of an earlier segment.
+  size_t early_packet_count = 0;
+};
+
+TEST_F(TrackAssemblerTest, KeepsTheLengthOfDtxSilence) {
+  ScheduleSpeech(1s, 11s);
+  ScheduleSpeech(41s, 51s);
+  EXPECT_THAT(MeasureOffsetsMs(52s), Each(0));
+}
+
+TEST_F(TrackAssemblerTest, FollowsSenderClockThatDrifts) {
+  ScheduleSpeech(1s, 31s, 20'200us);
+  ScheduleSpeech(40s, 70s, 19'800us);
+  // The fast clock gains 15 packets.
+  EXPECT_THAT(MeasureOffsetsMs(71s, /*max_dropped_count=*/15), Each(Le(45)));
+}
+
+TEST_F(TrackAssemblerTest, IgnoresJitter) {
+  for (TimeDelta time = 1s; time < 20s; time += 20ms)
+    ScheduleSpeech(time, time + 20ms, 20ms,
+                   std::chrono::ceil<std::chrono::duration<int, std::ratio<2, 5>>>(time));
+  EXPECT_THAT(MeasureOffsetsMs(21s), Each(0));
+}
+
+TEST_F(TrackAssemblerTest, RecoversFromLateFirstPacket) {
+  ScheduleSpeech(1s, 7s, 20ms, 1400ms);
+  EXPECT_THAT(MeasureOffsetsMs(8s), Each(0));
+}
+
+TEST_F(TrackAssemblerTest, PlacesStalledSpeechAtItsOwnTimeAndAnnouncesIt) {
+  ScheduleSpeech(1s, 2s);
+  ScheduleSpeech(2s, 6s, 20ms, 6s);
+  EXPECT_THAT(MeasureOffsetsMs(6020ms), Each(0));
+  EXPECT_EQ(early_packet_count, 0);
+}
+
+TEST_F(TrackAssemblerTest, PlacesStalledSpeechThatCatchesUpSlowly) {
+  ScheduleSpeech(1s, 2s);
+  for (TimeDelta time = 2s; time < 12s; time += 20ms) ScheduleSpeech(time, time + 20ms, 20ms, 4s + time / 2);
+  EXPECT_THAT(MeasureOffsetsMs(13s), Each(0));
+  EXPECT_EQ(early_packet_count, 0);
+}
+
+TEST_F(TrackAssemblerTest, PlacesSpeechAfterAStallThatEndsInTwoSteps) {
+  TimeDelta time = 1s;
+  for (const TimeDelta first_duration : {20ms, 80ms, 160ms, 180ms}) {
+    for (const TimeDelta step_interval : {190ms, 300ms, 1500ms}) {
+      ScheduleSpeech(time, time + 1s);
+      ScheduleSpeech(time + 1s, time + 1s + first_duration, 20ms, time + 4s);
+      ScheduleSpeech(time + 1s + first_duration, time + 6s, 20ms, time + 4s + step_interval);
+      time += 7s;
+    }
+  }
+  EXPECT_THAT(MeasureOffsetsMs(time), Each(0));
+}
+
+TEST_F(TrackAssemblerTest, PlacesSpeechThatHadALastingDelayAtItsOwnTime) {
+  ScheduleSpeech(0s, 1s);
+  for (TimeDelta time = 1s; time < 7s; time += 20ms)
+    ScheduleSpeech(time, time + 20ms, 20ms, std::min<TimeDelta>(time + 2s, 6s));
+  EXPECT_THAT(MeasureOffsetsMs(7s), Each(0));
+}
+
+TEST_F(TrackAssemblerTest, StopKeepsTheBacklogOfASpeakerWhoWasDelayedFromTheStart) {
+  for (TimeDelta time = 1s; time < 7s; time += 20ms)
+    ScheduleSpeech(time, time + 20ms, 20ms, std::min<TimeDelta>(time + 2s, 6s));
+  EXPECT_THAT(MeasureOffsetsMs(7s, /*max_dropped_count=*/6), Each(Le(2000)));
+}
+
+TEST_F(TrackAssemblerTest, RemovesTheBacklogOfALongDelayInPauses) {
+  for (TimeDelta time = 0s; time < 30s; time += 20ms) {
+    audio_level = time % 1s < 700ms ? 20 : 70;
+    ScheduleSpeech(time, time + 20ms, 20ms, std::min<TimeDelta>(time + 2s, 20s));
+  }
+  const std::vector<int64_t> offsets_ms = MeasureOffsetsMs(30s, /*max_dropped_count=*/100);
+  EXPECT_THAT(std::vector(offsets_ms.end() - 100, offsets_ms.end()), Each(Le(25)));
+}
+
+TEST_F(TrackAssemblerTest, KeepsTheTimeOfShortSpeechAfterPausedRtpClock) {
+  ScheduleSpeech(1s, 2s);
+  capture_origin -= 3s;
+  ScheduleSpeech(5s, 5080ms);
+  ScheduleSpeech(5500ms, 5520ms);
+  EXPECT_THAT(MeasureOffsetsMs(8s), Each(0));
+}
+
+TEST_F(TrackAssemblerTest, DoesNotTakePausedRtpClockForStall) {
+  ScheduleSpeech(1s, 2s);
+  capture_origin -= 3s;
+  ScheduleSpeech(5s, 17s);
+  EXPECT_THAT(MeasureOffsetsMs(18s), Each(0));
+}
+
+TEST_F(TrackAssemblerTest, FollowsRtpClockThatStepsForward) {
+  ScheduleSpeech(1s, 8s);
+  capture_origin += 3s;
+  ScheduleSpeech(8s, 10s);
+  EXPECT_THAT(MeasureOffsetsMs(11s), Each(0));
+}
+
+TEST_F(TrackAssemblerTest, OmitsStalledSpeechFromBeforeTheStart) {
+  min_time = 3s;
+  ScheduleSpeech(1s, 6s, 20ms, 5s);
+  EXPECT_EQ(MeasureOffsetsMs(7s, /*max_dropped_count=*/100), std::vector<int64_t>(150));
+}
+
+TEST_F(TrackAssemblerTest, KeepsOnlyTheSpeechOfAMicrophoneThatNobodyHears) {
+  ScheduleSpeech(1s, 2s);
+  audio_level = 70;
+  ScheduleSpeech(2s, 4s);
+  EXPECT_EQ(MeasureOffsetsMs(5s, /*max_dropped_count=*/100, /*is_selected=*/false).size(), 50 + 15);
+}
+
+}  // namespace
+}  // namespace ronde

@@ -1,0 +1,93 @@
+#include "recording/model/track_timeline.h"
+
+#include <algorithm>
+
+namespace ronde {
+namespace {
+
+CaptureTime GetWritingEndTime(const Ledger& ledger, WallTime now) {
+  return ledger.end_time.value_or(ToCaptureTime(now));
+}
+
+}  // namespace
+
+void AppendTrackEntries(const Ledger& ledger, const LedgerListing& listing, WallTime now,
+                        std::vector<TrackEntry>& entries) {
+  for (const Fragment& fragment : ledger.fragments) {
+    while (entries.size() < fragment.end_index) {
+      const auto next = listing.segments.lower_bound(entries.size());
+      if (next != listing.segments.end() && next->first == entries.size()) {
+        const SegmentInfo& info = next->second;
+        entries.push_back({info.start_time, info.end_time, info.video_checksum, info.follows_dropped_frames});
+        continue;
+      }
+      entries.push_back(
+          {.start_time = entries.empty() ? ToCaptureTime(ledger.open_time) : entries.back().start_time,
+           .end_time =
+               next != listing.segments.end() ? next->second.end_time : GetWritingEndTime(ledger, now),
+           .identity_mask = UINT64_MAX,
+           .fault = listing.unreachable_fragments.contains(fragment.begin_index)
+                        ? GapReason::kUnreachable
+                        : GapReason::kNoReadableCopy});
+    }
+  }
+}
+
+CaptureTime GetSpeechLimit(const RecordingRecord& record, const Ledger& ledger) {
+  if (ledger.state == LedgerState::kFinished && ledger.end_time) return *ledger.end_time;
+  // A backward step of the clock can give a stop the time of the start.
+  return record.stop_time > record.start_time ? ToCaptureTime(*record.stop_time) : CaptureTime::max();
+}
+
+std::optional<SpeechGap> FindLostTail(const Ledger& ledger, std::span<const TrackEntry> entries,
+                                      WallTime now) {
+  const CaptureTime open_time = ToCaptureTime(ledger.open_time);
+  const TrackEntry last = entries.empty() ? TrackEntry{open_time, open_time} : entries.back();
+  SpeechGap gap{last.start_time, GetWritingEndTime(ledger, now), GapReason::kNotSaved, ledger.writer.id};
+  if (!ledger.HasFailed()) {
+    // A writer's last segment ends with its ledger.
+    if (ledger.IsClosed() && ledger.has_dropped_frames && last.end_time < gap.end_time) return gap;
+    return std::nullopt;
+  }
+  gap.end_time = std::max(gap.end_time, last.end_time + kSpeakerResumeDuration);
+  gap.reason = ledger.IsEndUnknown() ? GapReason::kUnreachable : GapReason::kRecovering;
+  if (ledger.IsFinal()) gap.reason = GapReason::kWriterFailed;
+  return gap;
+}
+
+CaptureTime AddTrackLedger(const RecordingRecord& record, uint32_t number, const LedgerListing& listing,
+                           WallTime now, RecordingTimeline& timeline) {
+  const Ledger& ledger = record.ledgers[number];
+  const CaptureTime limit = GetSpeechLimit(record, ledger);
+  std::vector<SpeechGap> gaps;
+  const auto add_gap = [&](CaptureTime start_time, CaptureTime end_time, GapReason reason) {
+    end_time = std::min(end_time, limit);
+    if (!gaps.empty() && gaps.back().reason == reason && start_time <= gaps.back().end_time) {
+      gaps.back().end_time = std::max(gaps.back().end_time, end_time);
+    } else if (start_time < end_time) {
+      gaps.push_back({start_time, end_time, reason, ledger.writer.id});
+    }
+  };
+  std::vector<TrackEntry> entries;
+  AppendTrackEntries(ledger, listing, now, entries);
+  uint64_t index = record.GetFirstSegmentIndex(number);
+  CaptureTime saved_time = ToCaptureTime(ledger.open_time);
+  CaptureTime speech_end_time;
+  for (const TrackEntry& entry : entries) {
+    if (entry.follows_dropped_packets) add_gap(saved_time, entry.end_time, GapReason::kNotSaved);
+    if (entry.fault) add_gap(entry.start_time, entry.end_time, *entry.fault);
+    if (entry.fault == GapReason::kUnreachable) ++timeline.unreachable_segment_count;
+    if (!entry.fault) timeline.track_segment_indexes.push_back(index);
+    if (!entry.fault && entry.identity_mask != 0) speech_end_time = std::max(speech_end_time, entry.end_time);
+    saved_time = entry.start_time;
+    ++index;
+  }
+  if (const std::optional<SpeechGap> gap = FindLostTail(ledger, entries, now))
+    add_gap(gap->start_time, gap->end_time, gap->reason);
+  timeline.has_unreachable_ledger |= ledger.IsEndUnknown();
+  if (!ledger.IsClosed()) timeline.speech_end_time = std::min(timeline.speech_end_time, saved_time);
+  std::ranges::copy(gaps, std::back_inserter(timeline.speech_gaps));
+  return std::min(speech_end_time, limit);
+}
+
+}  // namespace ronde

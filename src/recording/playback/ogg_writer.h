@@ -1,0 +1,34 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "recording/model/track_segment.h"
+
+namespace ronde {
+
+// Writes one identity's packets, unchanged, as an Ogg Opus file (RFC 7845).
+class OggOpusWriter {
+ public:
+  explicit OggOpusWriter(std::string_view identity);
+  ~OggOpusWriter();
+
+  // Appends `duration`, which starts at `start_time`. Silence fills the time without one of `packets`, which
+  // are in order.
+  void AppendInterval(std::span<const SpeechPacket> packets, CaptureTime start_time,
+                      AudioPacketCount duration);
+  std::string FinishFile();
+
+ private:
+  struct Stream;
+
+  void WritePacket(ByteView payload, bool should_end_page, bool is_last = false);
+
+  const std::unique_ptr<Stream> stream_;
+  int64_t sample_count_ = 0;
+  // It is written once it is known whether it is the last.
+  Bytes pending_packet_;
+  std::string file_;
+};
+
+}  // namespace ronde

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <set>
+
+#include "media/model/recording_sink.h"
+#include "recording/model/track_assembler.h"
+#include "recording/writer/recording_writer.h"
+
+namespace ronde {
+
+// Writes the microphones of one call on one edge to a track ledger, which it opens at the first packet.
+class TrackRecorder : public SpeechSink {
+ public:
+  using WriterFactory = std::function<std::shared_ptr<RecordingWriter>(RecordingWriter::Config)>;
+
+  TrackRecorder(Scheduler& scheduler, Counters& counters, WriterFactory start_writer);
+  ~TrackRecorder() override;
+
+  void SetRecording(const std::optional<std::string>& recording_id) override;
+  void AwaitRecording() override;
+  void WritePacket(const std::string& identity, const FramePointer& packet, bool is_selected) override;
+  void MarkDroppedPacket() override;
+
+ private:
+  // The packets for one recording, or for one that is not known yet.
+  struct Session {
+    std::optional<RecordingId> recording_id;
+    TrackAssembler assembler;
+    std::optional<CaptureTime> first_packet_time;
+    TimeDelta clock_offset{};  // From the monotonic clock to the recording's timeline.
+    CaptureTime min_time;
+    bool has_started = false;
+    uint64_t held_packet_count = 0;  // Before that.
+    // Of the current ledger.
+    std::weak_ptr<RecordingWriter> writer;
+    CaptureTime cut_time;
+    uint32_t segment_count = 0;
+    std::set<std::string> identities;
+  };
+
+  CaptureTime GetNow() const;
+  void StartSession();
+  void StartWriter(CaptureTime open_time);
+  void FinishWriter();
+  void HandleTick();
+  void CutSegment(RecordingWriter& writer, bool is_last);
+
+  Scheduler& scheduler_;
+  uint64_t& packet_count_;
+  const WriterFactory start_writer_;
+  // Null while the call is not recorded.
+  std::unique_ptr<Session> session_ = std::make_unique<Session>();
+  Timer timer_;
+};
+
+}  // namespace ronde
