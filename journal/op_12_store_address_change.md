@@ -17,3 +17,17 @@ after which the former store still has the objects.
 
 **A second fix.** Such tombstones were never archived, so each deletion after a move kept a key in etcd for good, and retention could fill it. They now move to the archive
 like others, from where the sweep repeats their deletion. That test fails without this.
+
+## The operator names the former address
+
+A design review proposed a store ID instead of the URL. An ID that the bucket holds is copied with it, as argued above, so it would end the deletion in a copied bucket's original. The ID has
+to come from the operator, who alone knows whether the bucket moved or was copied.
+
+| Option | Verdict |
+|---|---|
+| `object_storage_id`, stored with each upload | Earlier uploads have no ID, and a former bucket still needs its URL. It changes a stored format. |
+| `object_storage_former_urls`: the stored URL is the ID, and the setting lists those of the configured bucket | Chosen. Reads, deletions and the decision to upload again all go through `OpenBucket`. |
+
+Without the setting, the deletion is repeated and the alert stays. That is the right answer, since the objects may exist. The error now names the setting and the URL.
+
+**Tests.** `S3AddressTest`, and `ReadsFromNewAddressOfSameBucket`, whose failures must end once the address is an alias.

@@ -3,6 +3,7 @@
 #include <curl/curl.h>
 #include <fmt/format.h>
 
+#include <boost/algorithm/string/predicate.hpp>
 #include <boost/property_tree/xml_parser.hpp>
 #include <boost/url/encode.hpp>
 #include <boost/url/rfc/unreserved_chars.hpp>
@@ -29,6 +30,8 @@ constexpr CurlLong kConnectTimeoutSeconds = 5;
 // part.
 constexpr CurlLong kMinBytesPerSecond = 4096;
 constexpr CurlLong kStallTimeoutSeconds = 30;
+constexpr int kOkStatus = 200;
+constexpr int kRangeNotSatisfiable = 416;
 
 size_t AppendToBody(char* data, size_t size, size_t count, void* body) {
   Bytes& bytes = *static_cast<Bytes*>(body);
@@ -142,20 +145,20 @@ Result<S3Client::Response> S3Client::SendRequest(const Request& request) {
 
   CurlLong status = 0;
   curl_easy_getinfo(handle, CURLINFO_RESPONSE_CODE, &status);
-  if (curl_header* header = nullptr;
-      curl_easy_header(handle, "ETag", 0, CURLH_HEADER, -1, &header) == CURLHE_OK)
-    response.entity_tag = header->value;
-  for (const char* name : {"x-amz-delete-marker", "x-amz-version-id"}) {
+  response.status = static_cast<int>(status);
+  const auto get_header = [&](const char* name) -> std::string {
     curl_header* header = nullptr;
-    response.is_versioned |= curl_easy_header(handle, name, 0, CURLH_HEADER, -1, &header) == CURLHE_OK &&
-                             header->value != std::string_view("false") &&
-                             header->value != std::string_view("null");
-  }
+    return curl_easy_header(handle, name, 0, CURLH_HEADER, -1, &header) == CURLHE_OK ? header->value : "";
+  };
+  response.entity_tag = get_header("ETag");
+  response.content_range = get_header("Content-Range");
+  for (const std::string& value : {get_header("x-amz-delete-marker"), get_header("x-amz-version-id")})
+    response.is_versioned |= !value.empty() && value != "false" && value != "null";
   // The completion of an upload can fail with status 200.
   const Xml error =
       status / 100 == 2 && request.method != std::string_view("POST") ? Xml() : ParseXml(response.body);
   const std::string code = error.get("Error.Code", "");
-  if (status / 100 == 2 && code.empty()) return response;
+  if ((status / 100 == 2 && code.empty()) || status == kRangeNotSatisfiable) return response;
   return make_error(
       code == "NoSuchKey" || code == "NoSuchUpload" ? ErrorCode::kNotFound : ErrorCode::kUnavailable,
       fmt::format("status={} code={:?} message={:?}", status, code, error.get("Error.Message", "")));
@@ -173,7 +176,24 @@ void S3Client::ReadObject(std::string key, uint64_t offset, size_t size, Callbac
     Result<Response> response =
         SendRequest({"GET", key, {}, {fmt::format("Range: bytes={}-{}", offset, offset + size - 1)}});
     if (!response) return response.GetError();
-    return std::move(response->body);
+    Bytes& body = response->body;
+    if (response->status == kRangeNotSatisfiable) return Bytes();
+    // A server or proxy may ignore the range, and send the whole object (RFC 9110, section 14.2).
+    if (response->status == kOkStatus && response->content_range.empty()) {
+      const ByteView rest = ByteView(body).subspan(std::min<uint64_t>(offset, body.size()));
+      return Bytes(rest.begin(), rest.begin() + std::min(size, rest.size()));
+    }
+    // A part may be shorter than the request only at the end of the object.
+    const uint64_t end = offset + body.size();
+    const std::string range = fmt::format("bytes {}-{}/", offset, end - 1);
+    if (body.size() == size
+            ? boost::istarts_with(response->content_range, range)
+            : body.size() < size && boost::iequals(response->content_range, range + std::to_string(end)))
+      return std::move(body);
+    return Error{
+        ErrorCode::kUnavailable,
+        fmt::format("GET {}: offset={} size={} was answered with status={} Content-Range={:?} and {} bytes",
+                    GetLocation(key), offset, size, response->status, response->content_range, body.size())};
   });
 }
 
@@ -205,7 +225,7 @@ Status S3Client::DeleteVersions(const std::string& key) {
 }
 
 ObjectStore& S3Client::OpenBucket(const std::string& url) {
-  if (url == config_.url) return *this;
+  if (url == config_.url || config_.former_urls.contains(url)) return *this;
   std::unique_ptr<S3Client>& client = other_buckets_[url];
   if (!client) {
     S3Config config = config_;

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <map>
+#include <set>
 
 #include "base/io/object_store.h"
 #include "platform/event_loop.h"
@@ -15,7 +16,8 @@ struct S3Config {
   std::string region;
   std::string access_key_id;
   std::string secret_access_key;
-  std::string authority_file;  // Empty selects the system's certificate authorities.
+  std::string authority_file;         // Empty selects the system's certificate authorities.
+  std::set<std::string> former_urls;  // Earlier addresses of the same bucket.
 };
 
 // Speaks S3 with libcurl, which signs the requests, on threads of the lowest priority that each keep their
@@ -48,8 +50,10 @@ class S3Client : public ObjectStore {
     ByteView body;
   };
   struct Response {
+    int status = 0;
     Bytes body;
     std::string entity_tag;
+    std::string content_range;
     bool is_versioned = false;
   };
 

@@ -40,5 +40,58 @@ TEST_F(S3ClientTest, DeletesEveryVersionOfTheKey) {
             (std::vector<std::string>{"/bucket/a", "/bucket/a?versionId=1", "/bucket/a?versionId=2"}));
 }
 
+// Answers each request with `response`.
+class S3RangeTest : public testing::Test, public HttpService {
+ protected:
+  void HandleRequest(HttpRequest, HttpResponder responder) override { responder(response_); }
+  void AcceptWebSocket(std::string_view, std::unique_ptr<WebSocket>) override {}
+
+  // Reads four bytes at `offset`, and returns them or "error".
+  std::string ReadRange(uint64_t offset, int status, std::string body,
+                        const std::string& content_range = "") {
+    response_ = {.status = status, .body = std::move(body)};
+    if (!content_range.empty()) response_.headers = {{"Content-Range", content_range}};
+    std::optional<std::string> text;
+    client_.ReadObject("a", offset, 4,
+                       [&](const Result<Bytes>& bytes) { text = bytes ? AsText(*bytes) : "error"; });
+    EXPECT_TRUE(loop_.RunUntil([&] { return text.has_value(); }, 60s));
+    return text.value_or("timeout");
+  }
+
+ private:
+  EventLoop loop_;
+  HttpResponse response_;
+  const std::unique_ptr<HttpServer> server_ =
+      *HttpServer::Start(loop_, *SocketAddress::Parse("127.0.0.1:0"), *this);
+  S3Client client_{loop_,
+                   {"http://" + server_->GetLocalAddress().ToString() + "/bucket", "region", "id", "secret"}};
+};
+
+TEST_F(S3RangeTest, TakesTheRangeFromAWholeObject) {
+  EXPECT_EQ(ReadRange(2, 200, "0123456789"), "2345");
+  EXPECT_EQ(ReadRange(8, 200, "0123456789"), "89");
+  EXPECT_EQ(ReadRange(12, 200, "0123456789"), "");
+}
+
+TEST_F(S3RangeTest, AcceptsOnlyTheRequestedPart) {
+  EXPECT_EQ(ReadRange(2, 206, "2345", "bytes 2-5/10"), "2345");
+  EXPECT_EQ(ReadRange(8, 206, "89", "bytes 8-9/10"), "89");
+  EXPECT_EQ(ReadRange(2, 206, "0123", "bytes 0-3/10"), "error");
+  EXPECT_EQ(ReadRange(2, 206, "23", "bytes 2-3/10"), "error");
+  EXPECT_EQ(ReadRange(2, 206, "2345"), "error");
+  EXPECT_EQ(ReadRange(2, 202, "busy"), "error");
+}
+
+TEST_F(S3RangeTest, ReturnsNothingBeyondTheEndOfTheObject) {
+  EXPECT_EQ(ReadRange(12, 416, "<Error><Code>InvalidRange</Code></Error>", "bytes */10"), "");
+}
+
+TEST(S3AddressTest, OpensAFormerUrlAsTheConfiguredBucket) {
+  EventLoop loop;
+  S3Client client(loop, {.url = "http://127.0.0.1/new", .former_urls = {"http://127.0.0.1/old"}});
+  EXPECT_EQ(&client.OpenBucket("http://127.0.0.1/old"), &client);
+  EXPECT_EQ(client.OpenBucket("http://127.0.0.1/other").GetBucketUrl(), "http://127.0.0.1/other");
+}
+
 }  // namespace
 }  // namespace ronde

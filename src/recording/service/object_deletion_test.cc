@@ -1,5 +1,4 @@
 #include "recording/service/recording_test_support.h"
-#include "testing/known_issue.h"
 
 namespace ronde {
 namespace {
@@ -58,7 +57,14 @@ TEST_F(ObjectDeletionTest, ReadsFromNewAddressOfSameBucket) {
   DeleteRecording(id);
   world.RunFor(30s);
   EXPECT_THAT(bucket.objects, IsEmpty());
-  ExpectKnownIssue("OP-12", cluster.GetCounter("recording_object_deletion_failures") == 0);
+  EXPECT_GT(cluster.GetCounter("recording_object_deletion_failures"), 0);
+
+  // As with the former address in `object_storage_former_urls`.
+  bucket.other_buckets.clear();
+  world.RunFor(1s);
+  const uint64_t failure_count = cluster.GetCounter("recording_object_deletion_failures");
+  world.RunFor(120s);
+  EXPECT_EQ(cluster.GetCounter("recording_object_deletion_failures"), failure_count);
 }
 
 // Until the former store returns, the nodes get the same responses as in the previous test.

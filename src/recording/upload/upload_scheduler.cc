@@ -63,7 +63,7 @@ UploadScheduler::Priority UploadScheduler::GetPriority(const RecordingId& record
 
 bool UploadScheduler::NeedsRelocation(const RecordingRecord& record) const {
   return CanUpload(record) && NeedsFinish(record) &&
-         record.upload->GetCopyBucketUrl() != context_.store.GetBucketUrl();
+         &context_.store.OpenBucket(record.upload->GetCopyBucketUrl()) != &context_.store;
 }
 
 bool UploadScheduler::NeedsFinish(const RecordingRecord& record) const {
@@ -391,10 +391,19 @@ Task<Status> UploadScheduler::RemoveObjects(StoredRecording tombstone) {
   bucket_urls.insert(context_.store.GetBucketUrl());
   Status status = kOk;
   for (const std::string& url : bucket_urls) {
+    ObjectStore& bucket = context_.store.OpenBucket(url);
+    if (bucket.GetBucketUrl() != url) continue;  // A former address of the configured bucket.
     // An upload that never got its claim has the next number.
-    const Status deletion = co_await DeleteObjects(context_.store.OpenBucket(url), tombstone, 1,
-                                                   tombstone.record.upload->attempt_count + 1);
+    const Status deletion =
+        co_await DeleteObjects(bucket, tombstone, 1, tombstone.record.upload->attempt_count + 1);
     if (!deletion) status = deletion;
+    if (!deletion && &bucket != &context_.store) {
+      status = Error{
+          deletion.GetError().code,
+          fmt::format(
+              "{}; if that bucket has moved to object_storage_url, add {} to object_storage_former_urls",
+              deletion.GetError().message, url)};
+    }
   }
   if (!status || is_upload_running) co_return status;
   const RecordingCatalog::Mutation clear_upload = [&](RecordingRecord& record) -> Result<Change> {

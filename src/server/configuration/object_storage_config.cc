@@ -45,6 +45,8 @@ std::optional<S3Config> ReadObjectStorageConfig(TomlReader& reader, const std::f
         kUrlKey,
         "must be the URL of a bucket, such as https://s3.example.com/BUCKET; http: needs a loopback address");
   }
+  for (const std::string& former_url : reader.ReadStrings("object_storage_former_urls"))
+    config.former_urls.insert(boost::trim_right_copy_if(former_url, boost::is_any_of("/")));
   ReadCredentials(reader, directory, config);
   config.region = ReadMatchingString(reader, "object_storage_region", "us-east-1", "[A-Za-z0-9_-]+",
                                      "must have only letters, digits, '_' and '-'");

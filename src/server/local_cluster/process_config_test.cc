@@ -65,6 +65,10 @@ TEST_F(ProcessConfigTest, ReadsObjectStorageAndKeepsReplicasByDefault) {
   EXPECT_EQ(config.node.upload.key_prefix, "a/b/");
   EXPECT_FALSE(config.node.upload.should_drop_replicas);
   EXPECT_EQ(config.node.upload.drop_delay, 60s);
+  EXPECT_EQ(
+      load_config("https://s3.example.com/bucket", R"(object_storage_former_urls = ["https://old/bucket/"])")
+          ->object_storage->former_urls,
+      std::set<std::string>{"https://old/bucket"});
   EXPECT_EQ(load_config("https://s3.example.com/bucket", "object_storage_drop_delay_s = 900")
                 ->node.upload.drop_delay,
             15min);
