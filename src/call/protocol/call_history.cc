@@ -15,6 +15,7 @@ constexpr size_t kMaxBatchSize = 1000;
 // The repeated copies of one node's records are spread over this many nodes. More cost messages after a
 // failure.
 constexpr uint64_t kPartitionCount = 8;
+constexpr TimeDelta kHandoverTimeout = 2s;
 // Holds about twice the capacity.
 constexpr uint64_t kMaxDiskLogSize = 16 << 20;
 
@@ -27,9 +28,18 @@ struct CallHistory::CopyMessage {
   std::vector<Entry<ConnectionReport>> connections;
   // Present if they have changed. The backup notes the sender's failure in their timelines.
   std::optional<std::vector<CallId>> served_call_ids;
-  // True if the entries may have been copied before. Release 0.2.0 neither sends nor reads it.
+  // True if the entries may have been copied before.
   std::optional<bool> is_repeated;
   RONDE_SERIALIZE(events, connections, served_call_ids, is_repeated)
+};
+
+// From a draining node. Succeeds if the receiver has synced the entries, and is not draining itself.
+struct CallHistory::HandoverRequest {
+  static constexpr MessageType kType{"call.history_handover", Lane::kBulk};
+  using Response = std::monostate;
+
+  CopyMessage copy;
+  RONDE_SERIALIZE(copy)
 };
 
 template <typename Record>
@@ -66,10 +76,11 @@ void CallHistory::Log<Record>::EraseDuplicates(std::vector<Entry<Record>>& batch
 }
 
 template <typename Record>
-void CallHistory::Log<Record>::AdoptEntries(const NodeIdentity& revoked_node, const NodeIdentity& self) {
+void CallHistory::Log<Record>::AdoptEntries(const std::optional<NodeIdentity>& node,
+                                            const NodeIdentity& self) {
   copy_index = 0;
   for (Entry<Record>& entry : entries) {
-    if (entry.owner != revoked_node && entry.copy_holder != revoked_node) continue;
+    if (node && entry.owner != node && entry.copy_holder != node) continue;
     entry.owner = self;
     entry.copy_holder.reset();
   }
@@ -88,6 +99,8 @@ CallHistory::CallHistory(Scheduler& scheduler, Messenger& messenger, Membership&
                         std::bind_front(&CallHistory::LoadEntries, this)}},
       copy_timer_(scheduler, [this] { SendCopies(); }),
       copy_handler_(messenger.RegisterHandler<CopyMessage>(std::bind_front(&CallHistory::HandleCopy, this))),
+      handover_handler_(messenger.RegisterRequestHandler<HandoverRequest>(
+          std::bind_front(&CallHistory::HandleHandover, this))),
       membership_observer_(membership.AddObserver(
           {.on_node_revoked = std::bind_front(&CallHistory::HandleNodeRevoked, this)})) {
   copy_timer_.StartPeriodic(kCopyInterval);
@@ -148,20 +161,46 @@ CallRecords CallHistory::FindRecords(const CallRecordQuery& query) const {
 }
 
 void CallHistory::HandleCopy(const NodeIdentity& sender, CopyMessage message) {
-  const NodeIdentity owner = membership_.IsRevoked(sender) ? self_ : sender;
+  const NodeIdentity owner = membership_.IsRevoked(sender) || has_adopted_all_entries_ ? self_ : sender;
   StoreEntries({std::move(message.events), std::move(message.connections), {}, message.is_repeated}, owner);
   if (owner == self_) return;
   std::vector<CallId>& call_ids = served_calls_by_node_[sender];
   if (message.served_call_ids) call_ids = *std::move(message.served_call_ids);
 }
 
-void CallHistory::HandleNodeRevoked(const NodeIdentity& node) {
-  if (backup_ == node) backup_.reset();
-  if (copy_holders_.erase(node) == 0 && !served_calls_by_node_.contains(node)) return;
+void CallHistory::HandleHandover(const NodeIdentity& sender, HandoverRequest request,
+                                 const std::function<void(Status)>& responder) {
+  if (is_handing_over_) {
+    return responder(
+        Error{ErrorCode::kUnavailable, fmt::format("node_id={} is draining", ToInteger(self_.id))});
+  }
+  ExpiringLog& disk_log = GetStore(request.copy).disk_log;
+  HandleCopy(sender, std::move(request.copy));
+  // An empty batch, which is synced after the entries.
+  disk_log.AppendRecord(Serialize(CopyMessage()), scheduler_.GetWallTime(), [responder] { responder(kOk); });
+}
+
+bool CallHistory::HandOverRecords(bool is_disk_lost) {
+  is_handing_over_ = true;
+  const auto is_loading = [](const Store& store) { return store.disk_log.IsLoading(); };
+  if (is_loading(first_copies_) || is_loading(repeated_copies_)) return false;
+  if (is_disk_lost && !std::exchange(has_adopted_all_entries_, true)) AdoptEntries(std::nullopt);
+  SendCopies();
+  // Without an unanswered request, `SendCopies` has found no entry or no holder.
+  return unanswered_handover_count_ == 0;
+}
+
+void CallHistory::AdoptEntries(const std::optional<NodeIdentity>& node) {
   for (Store* store : {&first_copies_, &repeated_copies_}) {
     store->events.AdoptEntries(node, self_);
     store->connections.AdoptEntries(node, self_);
   }
+}
+
+void CallHistory::HandleNodeRevoked(const NodeIdentity& node) {
+  if (backup_ == node) backup_.reset();
+  if (copy_holders_.erase(node) == 0 && !served_calls_by_node_.contains(node)) return;
+  AdoptEntries(node);
   const auto served_calls = served_calls_by_node_.extract(node);
   if (!served_calls) return;
   for (const CallId& call_id : served_calls.mapped()) {
@@ -181,7 +220,21 @@ std::optional<NodeIdentity> CallHistory::SelectHolder(std::string_view key) cons
   return holder;
 }
 
+void CallHistory::SendCopy(const NodeIdentity& holder, const CopyMessage& message) {
+  if (!is_handing_over_ || (message.events.empty() && message.connections.empty()))
+    return messenger_.Send(holder.id, message);
+  ++unanswered_handover_count_;
+  messenger_.Call(holder.id, HandoverRequest{message}, kHandoverTimeout,
+                  guard_.Bind([this, holder](const Status& status) {
+                    --unanswered_handover_count_;
+                    if (!status) AdoptEntries(holder);
+                  }));
+}
+
 void CallHistory::SendCopies() {
+  if (unanswered_handover_count_ > 0) return;
+  if (backup_ && is_handing_over_ && copied_call_ids_.empty() && membership_.IsUnschedulable(backup_->id))
+    backup_.reset();
   std::vector<CallId> call_ids = list_served_calls_();
   const auto has_entries = [](const Store& store) {
     return !store.events.entries.empty() || !store.connections.entries.empty();
@@ -193,7 +246,7 @@ void CallHistory::SendCopies() {
   }
   if (!backup_) return;
   CopyMessage message;
-  std::map<NodeId, CopyMessage> repeated_messages;
+  std::map<NodeIdentity, CopyMessage> repeated_messages;
   std::map<std::string, NodeIdentity> holders_by_key;
   const auto copy_entry = [&](auto batch_member, const auto& entry) {
     if (entry.is_new) {
@@ -205,7 +258,7 @@ void CallHistory::SendCopies() {
         holders_by_key.try_emplace(fmt::format("history/{}/{}", ToInteger(entry.record.node_id),
                                                ComputeHash(AsBytes(entry.call_id)) % kPartitionCount));
     if (is_inserted) holder->second = SelectHolder(holder->first).value_or(*backup_);
-    (repeated_messages[holder->second.id].*batch_member).push_back(entry);
+    (repeated_messages[holder->second].*batch_member).push_back(entry);
     return *copy_holders_.insert(holder->second).first;
   };
   for (Store* store : {&first_copies_, &repeated_copies_}) {
@@ -214,10 +267,10 @@ void CallHistory::SendCopies() {
   }
   if (call_ids != copied_call_ids_) message.served_call_ids = copied_call_ids_ = std::move(call_ids);
   if (message.served_call_ids || !message.events.empty() || !message.connections.empty())
-    messenger_.Send(backup_->id, message);
-  for (auto& [node_id, repeated_message] : repeated_messages) {
+    SendCopy(*backup_, message);
+  for (auto& [holder, repeated_message] : repeated_messages) {
     repeated_message.is_repeated = true;
-    messenger_.Send(node_id, repeated_message);
+    SendCopy(holder, repeated_message);
   }
 }
 

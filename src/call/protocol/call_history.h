@@ -28,6 +28,10 @@ class CallHistory {
   void AddEvent(const CallId& call_id, TimelineEvent event);
   void AddConnection(const CallId& call_id, ConnectionReport report);
   CallRecords FindRecords(const CallRecordQuery& query) const;
+  // For a node that drains: copies what has no copy yet. If `is_disk_lost`, it copies every record, because
+  // the other holder may be leaving too. Call it repeatedly until it returns true: other nodes have them
+  // then.
+  bool HandOverRecords(bool is_disk_lost);
 
  private:
   template <typename Record>
@@ -51,8 +55,8 @@ class CallHistory {
     void CopyBatch(const NodeIdentity& self,
                    const std::function<NodeIdentity(const Entry<Record>&)>& copy_entry);
     void EraseDuplicates(std::vector<Entry<Record>>& batch) const;
-    // Makes the entries whose owner or holder is `revoked_node` uncopied entries of `self`.
-    void AdoptEntries(const NodeIdentity& revoked_node, const NodeIdentity& self);
+    // Makes the entries whose owner or holder is `node`, or else all, uncopied entries of `self`.
+    void AdoptEntries(const std::optional<NodeIdentity>& node, const NodeIdentity& self);
 
     std::deque<Entry<Record>> entries;
     std::unordered_set<uint64_t> entry_hashes;
@@ -64,6 +68,7 @@ class CallHistory {
     Log<ConnectionReport> connections;
   };
   struct CopyMessage;
+  struct HandoverRequest;
 
   Store& GetStore(const CopyMessage& batch);
   // Appends the entries of `batch` with `owner`, and leaves only the new ones in it.
@@ -71,10 +76,14 @@ class CallHistory {
   void StoreEntries(CopyMessage batch, const NodeIdentity& owner);
   void LoadEntries(ByteView record);
   void HandleCopy(const NodeIdentity& sender, CopyMessage message);
+  void HandleHandover(const NodeIdentity& sender, HandoverRequest request,
+                      const std::function<void(Status)>& responder);
+  void AdoptEntries(const std::optional<NodeIdentity>& node);
   void HandleNodeRevoked(const NodeIdentity& node);
   // Returns another node by the rendezvous hash of `key`, in another zone if possible.
   std::optional<NodeIdentity> SelectHolder(std::string_view key) const;
   void SendCopies();
+  void SendCopy(const NodeIdentity& holder, const CopyMessage& message);
 
   Scheduler& scheduler_;
   Messenger& messenger_;
@@ -91,9 +100,14 @@ class CallHistory {
   // The copies that follow a revocation or a restart. They are surplus if the node returns with its disk, so
   // they must not evict first copies.
   Store repeated_copies_;
+  bool is_handing_over_ = false;
+  bool has_adopted_all_entries_ = false;
+  size_t unanswered_handover_count_ = 0;
   Timer copy_timer_;
   Registration copy_handler_;
+  Registration handover_handler_;
   Registration membership_observer_;
+  CallbackGuard guard_;
 };
 
 }  // namespace ronde

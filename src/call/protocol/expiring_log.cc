@@ -38,6 +38,13 @@ ExpiringLog::ExpiringLog(Scheduler& scheduler, Disk& disk, std::string extension
   tasks_.AddTask(LoadFiles());
 }
 
+// A batch that is in flight is a prefix of this one, and is overwritten by it.
+ExpiringLog::~ExpiringLog() {
+  if (unwritten_batch_.records.empty()) return;
+  WriteBatch(std::ssize(unwritten_batch_.records), [](const Status&) {});
+  disk_.SyncFile(file_name_, [](const Status&) {});
+}
+
 void ExpiringLog::AppendRecord(Bytes data, WallTime expiry_time, std::function<void()> on_synced) {
   if (unwritten_batch_.records.size() >= kMaxUnwrittenCount) return;
   unwritten_batch_.records.push_back({std::move(data), expiry_time});
@@ -90,32 +97,37 @@ WallTime ExpiringLog::ReadRecords(const std::string& file_name, ByteView file) {
   }
 }
 
+size_t ExpiringLog::WriteBatch(ptrdiff_t record_count, Disk::StatusCallback callback) {
+  if (file_name_.empty() || files_.at(file_name_).size >= kMaxFileSize ||
+      scheduler_.GetNow() >= rotation_time_) {
+    // The time keeps the order if the listing has failed.
+    last_file_number_ =
+        std::max<uint64_t>(last_file_number_ + 1, scheduler_.GetWallTime().time_since_epoch().count());
+    file_name_ = fmt::format("{:016x}{}", last_file_number_, extension_);
+    rotation_time_ = scheduler_.GetNow() + kMaxFileAge;
+  }
+  Batch batch;
+  batch.records.assign(unwritten_batch_.records.begin(), unwritten_batch_.records.begin() + record_count);
+  WallTime& expiry_time = files_[file_name_].expiry_time;
+  for (const Record& record : batch.records) expiry_time = std::max(expiry_time, record.expiry_time);
+  const std::string encoded = RecordFormat<Batch, kFormatVersion>::Encode(batch);
+  Bytes data;
+  AppendBigEndian(data, static_cast<uint32_t>(encoded.size()));
+  AppendBigEndian(data, ComputeHash(AsBytes(encoded)));
+  AppendBytes(data, AsBytes(encoded));
+  const size_t size = data.size();
+  disk_.WriteFile(file_name_, files_.at(file_name_).size, std::move(data), std::move(callback));
+  return size;
+}
+
 Task<bool> ExpiringLog::WriteBatches() {
   std::vector<Record>& records = unwritten_batch_.records;
   while (is_loading_) co_await SleepFor(scheduler_, kLoadPollInterval);
   while (!records.empty()) {
-    if (file_name_.empty() || files_.at(file_name_).size >= kMaxFileSize ||
-        scheduler_.GetNow() >= rotation_time_) {
-      // The time keeps the order if the listing has failed.
-      last_file_number_ =
-          std::max<uint64_t>(last_file_number_ + 1, scheduler_.GetWallTime().time_since_epoch().count());
-      file_name_ = fmt::format("{:016x}{}", last_file_number_, extension_);
-      rotation_time_ = scheduler_.GetNow() + kMaxFileAge;
-    }
-    const std::string file_name = file_name_;
     const auto record_count = static_cast<ptrdiff_t>(std::min(records.size(), kMaxBatchSize));
-    Batch batch;
-    batch.records.assign(records.begin(), records.begin() + record_count);
-    WallTime& expiry_time = files_[file_name].expiry_time;
-    for (const Record& record : batch.records) expiry_time = std::max(expiry_time, record.expiry_time);
-    const std::string encoded = RecordFormat<Batch, kFormatVersion>::Encode(batch);
-    Bytes data;
-    AppendBigEndian(data, static_cast<uint32_t>(encoded.size()));
-    AppendBigEndian(data, ComputeHash(AsBytes(encoded)));
-    AppendBytes(data, AsBytes(encoded));
-    const size_t size = data.size();
     Channel<Status> completions;
-    disk_.WriteFile(file_name, files_.at(file_name).size, std::move(data), completions.CreateCallback());
+    const size_t size = WriteBatch(record_count, completions.CreateCallback());
+    const std::string file_name = file_name_;
     Status status = co_await completions.Receive();
     if (status) {
       disk_.SyncFile(file_name, completions.CreateCallback());

@@ -19,6 +19,9 @@ class ExpiringLog {
   ExpiringLog(Scheduler& scheduler, Disk& disk, std::string extension, uint64_t max_size,
               std::function<void(ByteView)> on_record);
 
+  // Hands the unwritten records to the disk, which completes its writes before the process exits.
+  ~ExpiringLog();
+
   // The record is durable within about 0.5 s. It is dropped if too many wait for a disk that fails.
   // `on_synced` runs once the record is durable, and shortens the wait of the next one.
   void AppendRecord(Bytes data, WallTime expiry_time, std::function<void()> on_synced = {});
@@ -45,6 +48,9 @@ class ExpiringLog {
   Task<bool> LoadFiles();
   // Returns when the file expires.
   WallTime ReadRecords(const std::string& file_name, ByteView file);
+  // Writes the first `record_count` unwritten records after the synced part of `file_name_`, which it may
+  // change first. Returns the size of the write.
+  size_t WriteBatch(ptrdiff_t record_count, Disk::StatusCallback callback);
   Task<bool> WriteBatches();
   void RemoveOldFiles();
 

@@ -47,6 +47,20 @@ TEST_F(ExpiringLogTest, KeepsRecordsUntilTheyExpire) {
   EXPECT_THAT(ListFiles(), testing::IsEmpty());
 }
 
+TEST_F(ExpiringLogTest, WritesItsWaitingRecordsWhenItIsDestroyed) {
+  ReopenLog();
+  std::vector<std::string> expected_records;
+  // The first record is waiting, in flight or synced when the second arrives.
+  for (const TimeDelta delay : {0ms, 5ms, 15ms, 100ms}) {
+    host_.GetDisk().SetLatency(10ms);
+    log_->AppendRecord({'a'}, host_.GetWallTime() + 1h);
+    world_.RunFor(delay);
+    log_->AppendRecord({'b'}, host_.GetWallTime() + 1h);
+    expected_records.insert(expected_records.end(), {"a", "b"});
+    EXPECT_EQ(ReopenLog(), expected_records);
+  }
+}
+
 TEST_F(ExpiringLogTest, SkipsDamagedBatchAndTornEnd) {
   ReopenLog();
   AppendRecord("damaged", 1h);

@@ -2,12 +2,16 @@
 
 #include <spdlog/spdlog.h>
 
+#include "call/protocol/call_history.h"
+
 namespace ronde {
 namespace {
 
 constexpr TimeDelta kStepInterval = 100ms;
 // In this time, the other nodes replace this one as a controller, a standby and a replica.
 constexpr TimeDelta kMinDuration = 1200ms;
+// For the last records of the call history, which the disk of a drained node keeps too.
+constexpr TimeDelta kHistoryTimeout = 500ms;
 // Lets the last packets leave while the node has its lease.
 constexpr TimeDelta kFinishDelay = 3ms;
 
@@ -77,7 +81,12 @@ void NodeDrain::ContinueDrain() {
   progress_.rendition_count = static_cast<uint32_t>(rendition_host_.GetUsedSlotCount());
   progress_.recording_writer_count = static_cast<uint32_t>(recording_service_.GetWriterCount());
   progress_.stored_recording_count = static_cast<uint32_t>(recording_service_.GetUnevacuatedCount());
+  const bool is_history_copied =
+      context_.history->HandOverRecords(GetState() == DrainState::kDecommissioning);
   if (!IsFinished()) return timer_.StartAfter(kStepInterval);
+  const Timestamp now = context_.scheduler.GetNow();
+  if (!history_deadline_) history_deadline_ = now + (is_evacuated_ ? kTimeout : kHistoryTimeout);
+  if (!is_history_copied && now < *history_deadline_) return timer_.StartAfter(kStepInterval);
   spdlog::info("event=drain_finished remaining_clients={} remaining_renditions={} is_decommissioned={}",
                progress_.client_count, progress_.rendition_count, is_evacuated_);
   on_finishing_();

@@ -63,6 +63,7 @@ class NodeDrain {
   DrainProgress progress_;
   std::optional<Timestamp> start_time_;
   std::optional<Timestamp> request_time_;
+  std::optional<Timestamp> history_deadline_;
   bool is_writing_mark_ = false;
   bool is_evacuating_ = false;
   bool has_evacuation_ended_ = false;
