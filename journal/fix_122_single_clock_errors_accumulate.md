@@ -15,3 +15,6 @@ median depends on the order of the replies. A monitor cannot decide alone: after
 
 **Open.** Only nodes compute the median. If none runs during all three errors, or only nodes of 0.2.0, the errors still accumulate
 (`KnownIssueDoesNotAccumulateErrorsWithoutNodes`).
+
+**The remainder is fixed.** A slew protects times that nodes have used, so a monitor now samples its host's clock only after it has replied to a heartbeat. An error that no node has seen is never
+slewed. Any error that a node has seen is limited by the next node that runs. The expected failure passes as `DoesNotAccumulateErrorsWithoutNodes`.

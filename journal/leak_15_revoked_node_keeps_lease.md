@@ -45,3 +45,5 @@ for each call of twelve. The workload of 5.10 needed another seed to show its bu
 register before the restarted monitors reach etcd, they still outvote the others: `KnownIssueRestartedMonitorsMissAViewThatShrankWhileTheyWereCutFromStore`.
 A fix needs each view in etcd before its node may use it. By reading, new nodes can also outvote a lease that rests on all nodes of a view, some of
 them revoked. A raised generation and a second process with the same `node_id` revoke at once by design.
+
+The remainder is fixed by the [committed voter count](voter_count.md).

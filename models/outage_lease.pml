@@ -5,12 +5,15 @@
 // The node's view has five nodes. It probes peer 0, which is in its group, and peer 1, which relays the reports
 // of peers 2 and 3. Two more nodes can register, which the node does not see. The node has lost the monitors,
 // which act as one: lease.pml covers their quorums. Every step is optional, which covers all losses, pauses
-// and partitions.
+// and partitions. The node may have renewed and attested after the window of its peers. The monitors can revoke
+// peers, which the node does not see either. voter_count.pml covers the size that restarted monitors assume.
 //
 // variant: LOCAL_SAMPLE         A majority of the node and the two peers that it probes suffices.
 // variant: NO_RELAYED_AGE       A relayed report counts from the probe of the relay.
 // variant: NO_ATTESTATION_PAUSE A peer attests while its outage report is valid.
 // variant: NO_DECLARED_QUORUM   A vote needs only half of the monitors' own view.
+// variant: UNANIMOUS            Reports of all peers suffice, however old their renewals are.
+// variant: LATE_NODE_COUNTS     The node completes the majority although it has renewed after the window.
 
 #define VIEW_SIZE 5
 #define PEER_COUNT 4
@@ -19,6 +22,8 @@
 #define LEASE_DURATION 2
 
 typedef PeerState {
+  bool is_revoked;
+  bool has_renewed_earlier;  // Than the outage window.
   bool has_renewed_later;  // Than the outage window, so the node rejects its report.
   bool has_attested;       // Such a renewal.
   byte attestation_pause;
@@ -27,22 +32,32 @@ typedef PeerState {
 }
 
 PeerState peers[PEER_COUNT];
+bool has_node_attested;  // A renewal after the outage window, and before the node lost the monitors.
 byte added_count;  // Each has attested.
 
 #define COUNT(field) ((peers[0].field) + (peers[1].field) + (peers[2].field) + (peers[3].field))
 
-#ifdef LOCAL_SAMPLE
-#define HAS_LEASE (peers[0].report_lifetime > 0 || peers[RELAY].report_lifetime > 0)
+#define IS_COUNTED(p) (peers[p].report_lifetime > 0 && !peers[p].has_renewed_earlier)
+#define REPORT_COUNT (IS_COUNTED(0) + IS_COUNTED(1) + IS_COUNTED(2) + IS_COUNTED(3))
+#if defined(LOCAL_SAMPLE)
+#define HAS_LEASE (IS_COUNTED(0) || IS_COUNTED(RELAY))
+#elif defined(UNANIMOUS)
+#define HAS_LEASE (COUNT(report_lifetime > 0) == PEER_COUNT)
+#elif defined(LATE_NODE_COUNTS)
+#define HAS_LEASE (2 * (1 + REPORT_COUNT) > VIEW_SIZE)
 #else
-#define HAS_LEASE (2 * (1 + COUNT(report_lifetime > 0)) > VIEW_SIZE)
+#define HAS_LEASE (2 * (!has_node_attested + REPORT_COUNT) > VIEW_SIZE)
 #endif
 
-#define HAS_HALF_ATTESTED (2 * (COUNT(has_attested) + added_count) >= VIEW_SIZE + added_count)
+// Of the nodes that the node counts, those that are registered and attest nothing after the suspect's silence.
+#define LIVE_COUNT (VIEW_SIZE - COUNT(is_revoked))
+#define HAS_HALF_ATTESTED(silent_count) (2 * (silent_count) <= LIVE_COUNT + added_count)
 #ifdef NO_DECLARED_QUORUM
-#define CAN_VOTE HAS_HALF_ATTESTED
+#define CAN_VOTE(silent_count) HAS_HALF_ATTESTED(silent_count)
 #else
-#define CAN_VOTE (HAS_HALF_ATTESTED && 2 * (VIEW_SIZE - COUNT(has_attested)) <= VIEW_SIZE)
+#define CAN_VOTE(silent_count) (HAS_HALF_ATTESTED(silent_count) && 2 * (silent_count) <= VIEW_SIZE)
 #endif
+#define SILENT_COUNT (LIVE_COUNT - COUNT(has_attested))
 
 inline Decrement(value) { value = (value > 0 -> value - 1 : 0) }
 
@@ -55,7 +70,15 @@ inline AnswerProbe(p, lifetime) {
 
 active [PEER_COUNT] proctype Peer() {
   do
-  :: d_step { peers[_pid].has_renewed_later = true }
+  :: d_step { !peers[_pid].is_revoked -> peers[_pid].has_renewed_later = true }
+  :: d_step {  // All other nodes have attested since an early last renewal.
+       !peers[_pid].has_renewed_later && peers[_pid].report_lifetime == 0 && peers[_pid].relayed_lifetime == 0 ->
+       peers[_pid].has_renewed_earlier = true;
+       peers[_pid].is_revoked = true
+     }
+  :: d_step {
+       !peers[_pid].has_renewed_later && CAN_VOTE(SILENT_COUNT - has_node_attested) -> peers[_pid].is_revoked = true
+     }
   :: d_step {
        peers[_pid].has_renewed_later && peers[_pid].attestation_pause == 0 -> peers[_pid].has_attested = true
      }
@@ -75,6 +98,7 @@ active [PEER_COUNT] proctype Peer() {
 active proctype Environment() {
   byte index;
   do
+  :: d_step { has_node_attested = true }
   :: d_step { added_count < MAX_ADDED_COUNT -> added_count++ }
   :: d_step {  // Tick.
        for (index : 0 .. PEER_COUNT - 1) {
@@ -84,6 +108,6 @@ active proctype Environment() {
        }
        index = 0
      }
-  :: assert(!(CAN_VOTE && HAS_LEASE))
+  :: assert(!(CAN_VOTE(SILENT_COUNT) && HAS_LEASE))
   od
 }

@@ -30,7 +30,10 @@ class FakeMembership : public Membership {
   bool IsControlPlaneReachable() const override { return is_control_plane_reachable_; }
   ViewVersion GetViewVersion() const override { return view_version_; }
   bool HasCurrentView() const override { return true; }
-  void SetLocalSlotsUsed(int slots_used) override { loads_[self_.identity.id].slots_used = slots_used; }
+  void SetLocalSlotsUsed(int slots_used, int provisional_slot_count) override {
+    loads_[self_.identity.id].slots_used = slots_used;
+    loads_[self_.identity.id].provisional_slot_count = provisional_slot_count;
+  }
   void SetLocalParticipantCount(int participant_count) override {
     loads_[self_.identity.id].participant_count = participant_count;
   }

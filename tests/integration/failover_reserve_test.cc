@@ -3,7 +3,6 @@
 
 #include "base/auth/tokens.h"
 #include "server/node/node_incarnation.h"
-#include "testing/known_issue.h"
 #include "tests/integration/api_test_support.h"
 #include "tools/checker/run_report.h"
 #include "tools/simulator/simulation_run.h"
@@ -162,7 +161,16 @@ TEST_F(FullEncodersTest, RecordingThatLostItsControllerPrecedesCompositesOfViewe
   world_.RunFor(2200ms);
   publisher.Connect(api_node_index_);
   ASSERT_TRUE(world_.RunUntil([&] { return publisher.IsInCall(); }, 800ms));
-  ExpectKnownIssue("CORE-78", world_.RunUntil([&] { return FindComposite("call") >= 0; }, 10s));
+  EXPECT_TRUE(world_.RunUntil([&] { return FindComposite("call") >= 0; }, 300ms));
+  // Only one composite has lost its slot, and it is one that had lost its node.
+  world_.RunFor(3s);
+  int running_count = 0;
+  for (int index = 0; index < call_count; ++index) {
+    const bool is_running = FindComposite(fmt::format("other{}", index)) >= 0;
+    EXPECT_TRUE(is_running || index < 3) << "index=" << index;
+    running_count += is_running ? 1 : 0;
+  }
+  EXPECT_EQ(running_count, call_count - 1);
 }
 
 TEST_F(FullEncodersTest, RefusedFailoverMayUseReserveAfterItsControllerMoves) {

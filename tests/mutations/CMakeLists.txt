@@ -166,8 +166,8 @@ add_mutation_test(
   "static_cast<void>(0)")
 
 add_mutation_test(
-  slot_reservation integration_test ForwardedFallbackTest.RecordingsTakeFreeSlotsFirstAfterZoneLoss
-  call/controller/rendition_supervisor.cc "now < reservation_end_time" "false")
+  slot_preemption integration_test ForwardedFallbackTest.RecordingsTakeFreeSlotsFirstAfterZoneLoss
+  call/controller/rendition_supervisor.cc "request.may_preempt = may_preempt_" "request.may_preempt = false")
 
 # Stale writes in a whole cluster. Each workload expects that edges and stores rejected some, and no violation.
 add_mutated_source(recorder_lease_check recording/writer/recording_writer.cc "context_.membership.HasLease()"

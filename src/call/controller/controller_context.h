@@ -12,7 +12,6 @@ class CallHistory;
 class Disk;
 class MeetingNoteStore;
 class SettingsFiles;
-class SlotShortage;
 class SpeakerOrders;
 
 // The services of one incarnation that controllers use. They outlive them.
@@ -21,13 +20,12 @@ struct ControllerContext {
   Messenger& messenger;
   Membership& membership;
   Counters& counters;
-  CallHistory* history = nullptr;               // Without it, no timeline is kept.
-  MeetingNoteStore* meeting_notes = nullptr;    // Without it, no meeting note is kept.
-  SettingsFiles* settings_files = nullptr;      // Without it, a restore undoes later settings.
-  Disk* disk = nullptr;                         // Without it, a crash of all holders loses their copies.
-  const SlotShortage* slot_shortage = nullptr;  // ControllerService sets it for its controllers.
-  MetadataStore* metadata_store = nullptr;      // Likewise.
-  SpeakerOrders* speaker_orders = nullptr;      // Likewise.
+  CallHistory* history = nullptr;             // Without it, no timeline is kept.
+  MeetingNoteStore* meeting_notes = nullptr;  // Without it, no meeting note is kept.
+  SettingsFiles* settings_files = nullptr;    // Without it, a restore undoes later settings.
+  Disk* disk = nullptr;                       // Without it, a crash of all holders loses their copies.
+  MetadataStore* metadata_store = nullptr;    // ControllerService sets it for its controllers.
+  SpeakerOrders* speaker_orders = nullptr;    // Likewise.
 };
 
 }  // namespace ronde

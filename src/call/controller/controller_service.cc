@@ -19,13 +19,11 @@ Error MakeMovingError(const CallId& call_id) {
 
 ControllerService::ControllerService(const ControllerContext& context, RecordingService& recording_service,
                                      MetadataStore& metadata_store, CallObserver* observer)
-    : slot_shortage_(context.scheduler, context.membership),
-      context_(context),
+    : context_(context),
       recording_service_(recording_service),
       observer_(observer),
       settings_store_(context_, metadata_store),
       maintenance_timer_(context.scheduler, [this] { RunMaintenance(); }) {
-  context_.slot_shortage = &slot_shortage_;
   context_.metadata_store = &metadata_store;
   context_.speaker_orders = &speaker_orders_;
   Messenger& messenger = context_.messenger;

@@ -10,7 +10,6 @@
 #include "call/controller/recording_request_queue.h"
 #include "call/controller/recording_supervisors.h"
 #include "call/controller/settings_restore.h"
-#include "call/controller/slot_shortage.h"
 #include "call/controller/speaker_orders.h"
 #include "call/protocol/pause_detector.h"
 #include "call/protocol/preview_messages.h"
@@ -52,7 +51,6 @@ class ControllerService {
   void ReadStoredCall(const CallId& call_id, const Messenger::ResponseCallback<StoredCallRequest>& responder);
   void RunMaintenance();
 
-  SlotShortage slot_shortage_;
   ControllerContext context_;
   RecordingService& recording_service_;
   CallObserver* const observer_;

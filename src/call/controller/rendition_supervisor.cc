@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "call/controller/slot_shortage.h"
 #include "pipeline/encoding/ownership_record.h"
 #include "pipeline/encoding/placement_nodes.h"
 
@@ -19,8 +18,6 @@ constexpr TimeDelta kHandoverTimeout = 4s;
 // With the age of the load figures, this bounds the time until a freed slot serves a waiting request.
 constexpr TimeDelta kRefusalRetryInterval = 400ms;
 constexpr TimeDelta kErrorRetryInterval = 50ms;
-// Once recordings have taken every slot, the others are refused without further delay.
-constexpr TimeDelta kReservationPollInterval = 100ms;
 // A recording asks for a successor once per refresh, and may lose its first choice to another recording.
 constexpr TimeDelta kHandoverYieldDuration = 3 * kRefreshInterval;
 // Bounds the requests of one placement when many controllers compete for the last slots.
@@ -186,6 +183,12 @@ void RenditionSupervisor::PlaceRendition() {
       !IsAdmitted(AdmissionClass::kTranscode, all_nodes))
     return ReadOwner(&RenditionSupervisor::PlaceRendition);
   std::vector<PlacementNode> nodes = ListAdmittingNodes(GetAdmissionClass(), all_nodes);
+  may_preempt_ = nodes.empty() && is_failover_ && specification_->recording_id;
+  if (may_preempt_) {
+    // Another controller may have restarted the recording.
+    if (!is_known_to_be_stopped_) return ReadOwner(&RenditionSupervisor::PlaceRendition);
+    nodes = ListPreemptibleNodes(context_.membership, specification_->content.tiles);
+  }
   const bool is_admitted = !nodes.empty();
   if (std::ranges::count(nodes, specification_->preferred_node, &PlacementNode::id) == 0) {
     std::ranges::copy_if(all_nodes, std::back_inserter(nodes), [this](const PlacementNode& node) {
@@ -194,9 +197,6 @@ void RenditionSupervisor::PlaceRendition() {
   }
   free_slot_time_ = is_admitted ? free_slot_time_.value_or(now) : std::optional<Timestamp>();
   if (!is_admitted || IsYieldingFreeSlots()) return RefuseUnlessRunning();
-  const Timestamp reservation_end_time = context_.slot_shortage->GetReservationEndTime();
-  if (!specification_->recording_id && now < reservation_end_time)
-    return timer_.StartAt(std::min(reservation_end_time, now + kReservationPollInterval));
   free_slot_time_.reset();
   candidates_ = RankCandidates(nodes);
   std::ranges::stable_partition(candidates_,
@@ -207,17 +207,7 @@ void RenditionSupervisor::PlaceRendition() {
 }
 
 std::vector<NodeId> RenditionSupervisor::RankCandidates(std::span<const PlacementNode> nodes) const {
-  std::vector<NodeId> candidates =
-      RankEncoderNodes(nodes, specification_->preferred_node, context_.scheduler.GenerateRandom());
-  const auto is_upgraded = [this](NodeId node_id) {
-    const NodeRecord* node = context_.membership.FindNode(node_id);
-    return node != nullptr && node->keeps_predecessor_buffer;
-  };
-  // A writer can have a buffer before it reports a fault.
-  if (specification_->recording_id &&
-      (specification_->overlay.has_recording_fault || (location_ && is_upgraded(location_->origin.id))))
-    std::ranges::stable_partition(candidates, is_upgraded);
-  return candidates;
+  return RankEncoderNodes(nodes, specification_->preferred_node, context_.scheduler.GenerateRandom());
 }
 
 // Otherwise a freed slot goes to whichever refused rendition retries first, usually one on the slot's own
@@ -242,6 +232,7 @@ void RenditionSupervisor::SendRequest(NodeId node_id) {
   has_unsent_changes_ = false;
   StartRenditionRequest request = CreateRequest();
   request.is_pinned = node_id == specification_->preferred_node;
+  request.may_preempt = may_preempt_;
   context_.messenger.Call(node_id, request, kRequestTimeout,
                           guard_.Bind(std::bind_front(&RenditionSupervisor::HandleResponse, this)));
 }
@@ -301,7 +292,7 @@ void RenditionSupervisor::HandleResponse(const Result<StartRenditionResponse>& r
 void RenditionSupervisor::SetLocation(const StreamLocation& location) {
   candidates_.clear();
   failed_nodes_.clear();
-  is_known_to_be_stopped_ = false;
+  is_known_to_be_stopped_ = may_preempt_ = false;
   if (location_ == location) return;
   spdlog::info("rendition placed call_id={} key={} node_id={} epoch={} is_failover={}", call_id_,
                key_.ToString(), ToInteger(location.origin.id), ToInteger(location.epoch), is_failover_);

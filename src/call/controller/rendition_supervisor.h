@@ -56,7 +56,7 @@ class RenditionSupervisor {
   void RequestResume();
   void HandleResumeResponse(const Result<StartRenditionResponse>& response);
   void PlaceRendition();
-  // The best first. Nodes of release 0.2.0 are last if they could discard the recording's buffer.
+  // The best first.
   std::vector<NodeId> RankCandidates(std::span<const PlacementNode> nodes) const;
   bool IsYieldingFreeSlots() const;
   void TryNextCandidate();
@@ -100,6 +100,7 @@ class RenditionSupervisor {
   std::optional<NodeId> resumed_node_;  // Of the last `RequestResume`.
   bool is_resuming_ = false;
   bool is_known_to_be_stopped_ = false;
+  bool may_preempt_ = false;  // Of the current placement.
   // When a failover may place the rendition, after those of a higher priority.
   std::optional<Timestamp> failover_time_;
   std::optional<Timestamp> handover_time_;   // The same for a handover.

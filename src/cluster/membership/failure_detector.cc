@@ -1,5 +1,7 @@
 #include "cluster/membership/failure_detector.h"
 
+#include <ranges>
+
 namespace ronde {
 namespace {
 
@@ -7,8 +9,6 @@ namespace {
 constexpr TimeDelta kOutageTimeout = 400ms;
 // A single node has no peer that could support its lease.
 constexpr uint32_t kMinOutageClusterSize = 2;
-// Covers the lifetime of votes, and the clocks' drift during `Heartbeat::size_retention_s`.
-constexpr TimeDelta kSizeRetentionMargin = 2s;
 
 }  // namespace
 
@@ -16,13 +16,12 @@ void FailureDetector::AddNode(const NodeIdentity& node, Timestamp silence_start_
   nodes_[node] = {.silence_start_time = silence_start_time};
 }
 
-uint32_t FailureDetector::ComputeMinClusterSize() const {
-  auto size = static_cast<uint32_t>(nodes_.size());
-  for (const auto& [node, state] : nodes_) {
-    if (state.outage_quorum.cluster_size >= kMinOutageClusterSize)
-      size = std::min(size, state.outage_quorum.cluster_size);
+void FailureDetector::RemoveNode(const NodeIdentity& node, Timestamp now) {
+  const auto entry = nodes_.extract(node);
+  if (entry && !entry.mapped().is_suspect) {
+    departed_attestations_.insert(
+        {now + kLeaseDuration + kClockMargin, {node.incarnation, entry.mapped().attested_renewal_time}});
   }
-  return size;
 }
 
 void FailureDetector::AssumeClusterSize(uint32_t cluster_size) {
@@ -33,22 +32,9 @@ void FailureDetector::AssumeClusterSize(uint32_t cluster_size) {
   }
 }
 
-std::map<NodeIdentity, uint32_t> FailureDetector::GetRetainedSizes(Timestamp now) const {
-  std::map<NodeIdentity, uint32_t> sizes;
-  for (const auto& [node, state] : nodes_) {
-    if (state.is_suspect && state.size_retention_end_time > now + kSizeRetentionMargin)
-      sizes[node] = std::min<uint32_t>(state.outage_quorum.cluster_size, kMaxRetainedClusterSize);
-  }
-  return sizes;
-}
-
-void FailureDetector::RaiseAssumedSizes(const std::map<NodeIdentity, uint32_t>& retained_sizes) {
-  for (const auto& [node, size] : retained_sizes) {
-    const auto entry = nodes_.find(node);
-    if (entry == nodes_.end() || entry->second.heartbeat_time != Timestamp::min()) continue;
-    uint32_t& assumed_size = entry->second.outage_quorum.cluster_size;
-    assumed_size = std::max(assumed_size, size);
-  }
+bool FailureDetector::IsVoterCountAcknowledged(uint8_t sequence) const {
+  return std::ranges::all_of(
+      nodes_, [&](const auto& entry) { return entry.second.voter_count_sequence == sequence; });
 }
 
 bool FailureDetector::HandleHeartbeat(const NodeIdentity& node, const Heartbeat& heartbeat,
@@ -60,11 +46,9 @@ bool FailureDetector::HandleHeartbeat(const NodeIdentity& node, const Heartbeat&
   state.heartbeat_time = now;
   state.is_suspect = false;
   state.outage_quorum = UnpackOutageQuorum(heartbeat.outage_quorum);
+  state.voter_count_sequence = heartbeat.voter_count_sequence;
   // A time in the future refers to the clock of an earlier boot.
-  const bool has_renewal = heartbeat.renewal_time && *heartbeat.renewal_time <= now;
-  state.size_retention_end_time =
-      has_renewal ? *heartbeat.renewal_time + heartbeat.size_retention_s * 1s : Timestamp::min();
-  if (heartbeat.is_attesting && has_renewal) {
+  if (heartbeat.is_attesting && heartbeat.renewal_time && *heartbeat.renewal_time <= now) {
     state.attested_renewal_time = std::max(state.attested_renewal_time, *heartbeat.renewal_time);
   }
   return state.vote_revision < key_revision;
@@ -72,6 +56,7 @@ bool FailureDetector::HandleHeartbeat(const NodeIdentity& node, const Heartbeat&
 
 std::vector<NodeIdentity> FailureDetector::CastVotes(
     Revision key_revision, Timestamp now, const std::function<bool(const NodeIdentity&)>& may_start_vote) {
+  departed_attestations_.erase(departed_attestations_.begin(), departed_attestations_.upper_bound(now));
   // The previous value also reveals a pause of this process.
   const Timestamp previous_time =
       std::exchange(median_heartbeat_time_, ComputeMedianTime(&NodeState::heartbeat_time));
@@ -127,11 +112,15 @@ std::map<OutageQuorum, Timestamp> FailureDetector::ComputeQuorumRenewalTimes() c
     const OutageQuorum& quorum = declaring_state.outage_quorum;
     const bool is_view_behind = ToInteger(view_version_) < ToInteger(quorum.max_incarnation);
     if (quorum.cluster_size < kMinOutageClusterSize ||
-        (!is_view_behind && quorum.cluster_size >= nodes_.size()) || renewal_times.contains(quorum))
+        (!is_view_behind && departed_attestations_.empty() && quorum.cluster_size >= nodes_.size()) ||
+        renewal_times.contains(quorum))
       continue;
     std::vector<Timestamp> times;
     for (const auto& [node, state] : nodes_) {
       if (node.incarnation <= quorum.max_incarnation) times.push_back(state.attested_renewal_time);
+    }
+    for (const auto& [incarnation, renewal_time] : departed_attestations_ | std::views::values) {
+      if (incarnation <= quorum.max_incarnation) times.push_back(renewal_time);
     }
     // The nodes that this monitor has not seen yet attest nothing.
     if (is_view_behind && times.size() < quorum.cluster_size)

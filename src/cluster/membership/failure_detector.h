@@ -14,17 +14,13 @@ class FailureDetector {
  public:
   // The node counts as heard until `silence_start_time`.
   void AddNode(const NodeIdentity& node, Timestamp silence_start_time);
-  void RemoveNode(const NodeIdentity& node) { nodes_.erase(node); }
+  void RemoveNode(const NodeIdentity& node, Timestamp now);
   // Of the view that the added nodes form.
   void SetViewVersion(ViewVersion version) { view_version_ = version; }
-  // The smallest cluster size that a node has declared, or can declare in the current view.
-  uint32_t ComputeMinClusterSize() const;
   // Assumes `cluster_size` as the declaration of each node that has not been heard.
   void AssumeClusterSize(uint32_t cluster_size);
-  // Returns `RevocationVotes::retained_sizes`.
-  std::map<NodeIdentity, uint32_t> GetRetainedSizes(Timestamp now) const;
-  // Applies another monitor's current `retained_sizes` to the nodes that have not been heard.
-  void RaiseAssumedSizes(const std::map<NodeIdentity, uint32_t>& retained_sizes);
+  // Whether the last heartbeat of each node has `Heartbeat::voter_count_sequence` equal to `sequence`.
+  bool IsVoterCountAcknowledged(uint8_t sequence) const;
 
   // Returns whether the heartbeat is granted. `key_revision` is that of the monitor's key.
   bool HandleHeartbeat(const NodeIdentity& node, const Heartbeat& heartbeat, Revision key_revision,
@@ -48,7 +44,7 @@ class FailureDetector {
     Timestamp heartbeat_time = Timestamp::min();
     Timestamp attested_renewal_time = Timestamp::min();
     OutageQuorum outage_quorum;
-    Timestamp size_retention_end_time = Timestamp::min();
+    std::optional<uint8_t> voter_count_sequence;
     Revision vote_revision = 0;
     bool is_suspect = false;
   };
@@ -60,6 +56,8 @@ class FailureDetector {
   std::map<OutageQuorum, Timestamp> ComputeQuorumRenewalTimes() const;
 
   std::map<NodeIdentity, NodeState> nodes_;
+  // Nodes that have left without this monitor's vote, by the time at which their outage reports have expired.
+  std::multimap<Timestamp, std::pair<Incarnation, Timestamp>> departed_attestations_;
   ViewVersion view_version_{};
   Timestamp median_heartbeat_time_ = Timestamp::min();
   Timestamp grace_end_time_;

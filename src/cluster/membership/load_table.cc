@@ -21,6 +21,7 @@ void LoadTable::UpdateLoad(NodeId node_id, NodeLoad load) {
         load.is_refusing_clients == published.is_refusing_clients &&
         load.is_refusing_renditions == published.is_refusing_renditions &&
         load.unusable_slot_count == published.unusable_slot_count &&
+        load.provisional_slot_count == published.provisional_slot_count &&
         std::abs(difference) <= published.participant_count / 8 &&
         std::abs(load.load_percent - published.load_percent) <= GetLoadTolerance(published.load_percent)) {
       return;

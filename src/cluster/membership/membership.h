@@ -70,7 +70,7 @@ class Membership {
   Epoch MakeEpoch(Revision revision) const;
 
   // The setters change one field each, since different components own them.
-  virtual void SetLocalSlotsUsed(int slots_used) = 0;
+  virtual void SetLocalSlotsUsed(int slots_used, int provisional_slot_count) = 0;
   virtual void SetLocalParticipantCount(int participant_count) = 0;
   virtual void SetLocalLoadPercent(int load_percent) = 0;
   virtual void SetLocalRefusals(bool is_refusing_clients, bool is_refusing_renditions,

@@ -48,6 +48,7 @@ void MembershipAgent::HandleRegistration(Incarnation incarnation) {
 }
 
 void MembershipAgent::HandleDirectoryUpdate() {
+  if (outage_lease_) outage_lease_->SetVoterCount(directory_.GetVoterCount());
   NotifyViewChanged();
   if (state_ == State::kRegistering) return;
   if (directory_.IsRevoked(config_.self.identity)) return HandleRevocation();
@@ -68,26 +69,12 @@ void MembershipAgent::StartLease() {
           .on_revoked = [this] { HandleRevocation(); },
           .on_direct_reply = std::bind_front(&ViewFollower::HandleMonitorVersion, &view_follower_),
           .get_outage_quorum = [this] { return outage_lease_ ? outage_lease_->GetQuorum() : OutageQuorum{}; },
-          .get_size_retention = [this] { return outage_lease_ ? outage_lease_->GetSizeRetention() : 0us; },
+          .get_voter_count_sequence =
+              [this] { return directory_.GetVoterCount().value_or(VoterCount()).sequence; },
           .get_lease_expiry_time = [this] { return GetLeaseExpiryTime(); }});
   outage_lease_.emplace(*this, *monitor_client_, scheduler_, messenger_, [this] { UpdateLeaseState(); });
+  outage_lease_->SetVoterCount(directory_.GetVoterCount());
   registered_timer_.StartAfter(0us);
-  if (GetLiveNodes().size() < kMaxRetainedClusterSize) CountFailedNodes();
-}
-
-// A new incarnation has not seen the revocations that made its view small.
-void MembershipAgent::CountFailedNodes() {
-  generation_fence_->ExecuteTransaction({.reads = {{.key = std::string(kKnownNodePrefix),
-                                                    .is_prefix = true,
-                                                    .limit = 10 * kMaxRetainedClusterSize}}},
-                                        guard_.Bind([this](const Result<MetadataResponse>& response) {
-                                          if (!response || !outage_lease_) return;
-                                          outage_lease_->RecordEarlierViewSize(std::ranges::count_if(
-                                              response->reads.at(0), [](const MetadataEntry& entry) {
-                                                const Result<KnownNode> node = DecodeKnownNode(entry);
-                                                return node && node->exit == NodeExit::kNone;
-                                              }));
-                                        }));
 }
 
 void MembershipAgent::Deregister(NodeExit exit) {
@@ -157,8 +144,9 @@ bool MembershipAgent::IsControlPlaneReachable() const {
          monitor_client_->GetRenewalTime() > scheduler_.GetNow() - kLeaseDuration;
 }
 
-void MembershipAgent::SetLocalSlotsUsed(int slots_used) {
+void MembershipAgent::SetLocalSlotsUsed(int slots_used, int provisional_slot_count) {
   monitor_client_->GetLocalLoad().slots_used = slots_used;
+  monitor_client_->GetLocalLoad().provisional_slot_count = provisional_slot_count;
 }
 
 void MembershipAgent::SetLocalParticipantCount(int participant_count) {

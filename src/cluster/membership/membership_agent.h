@@ -61,7 +61,7 @@ class MembershipAgent : public Membership {
   bool IsControlPlaneReachable() const override;
   ViewVersion GetViewVersion() const override { return directory_.GetVersion(); }
   bool HasCurrentView() const override { return view_follower_.IsCurrent(); }
-  void SetLocalSlotsUsed(int slots_used) override;
+  void SetLocalSlotsUsed(int slots_used, int provisional_slot_count) override;
   void SetLocalParticipantCount(int participant_count) override;
   void SetLocalLoadPercent(int load_percent) override;
   void SetLocalRefusals(bool is_refusing_clients, bool is_refusing_renditions,
@@ -74,7 +74,6 @@ class MembershipAgent : public Membership {
   void HandleRegistration(Incarnation incarnation);
   void HandleDirectoryUpdate();
   void StartLease();
-  void CountFailedNodes();
   void HandleRevocation();
   void UpdateLeaseState();
   void StopLease(State next_state);

@@ -105,7 +105,7 @@ TEST(MembershipAgentTest, LearnsOfRevocationFromMonitorsWhileStoreIsUnreachable)
 TEST(MembershipAgentTest, DistributesLoadsAlsoAfterMonitorsFail) {
   MembershipTestCluster cluster(5);
   const auto expect_distribution = [&](NodeLoad expected_load) {
-    cluster.nodes[4].agent->SetLocalSlotsUsed(expected_load.slots_used);
+    cluster.nodes[4].agent->SetLocalSlotsUsed(expected_load.slots_used, 0);
     cluster.nodes[4].agent->SetLocalParticipantCount(expected_load.participant_count);
     cluster.RunFor(210ms);
     for (const auto& node : cluster.nodes) EXPECT_EQ(node.agent->GetLoad(NodeId{4}), expected_load);

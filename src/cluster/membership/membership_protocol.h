@@ -1,7 +1,6 @@
 #pragma once
 
 #include <array>
-#include <map>
 #include <optional>
 #include <vector>
 
@@ -23,13 +22,11 @@ inline constexpr TimeDelta kRenewalLead = 400ms;
 // No vote is cast for this long after an outage, and a new node has this much longer for its first
 // heartbeat. It delays the failovers that follow an outage.
 inline constexpr TimeDelta kGracePeriod = 750ms;
-// Recently revoked nodes count as silent peers only up to this cluster size.
-inline constexpr size_t kMaxRetainedClusterSize = 10;
 
 // The nodes of which a majority lets the sender keep its lease without the monitors.
 struct OutageQuorum {
   Incarnation max_incarnation{};  // That the sender has seen.
-  uint32_t cluster_size = 0;      // Below 2, the sender can have no such lease, or does not declare it.
+  uint32_t cluster_size = 0;      // Below 2, the sender can have no such lease.
   auto operator<=>(const OutageQuorum&) const = default;
 };
 
@@ -62,10 +59,9 @@ struct Heartbeat {
   // Present for the one monitor that supplies the other nodes' loads.
   std::optional<LoadCursor> load_cursor;
   PackedOutageQuorum outage_quorum{};
-  // For this long, no later heartbeat declares a size below both this one and kMaxRetainedClusterSize.
-  uint8_t size_retention_s = 0;
+  uint8_t voter_count_sequence = 0;  // Of the `VoterCount` that `outage_quorum` obeys.
   RONDE_SERIALIZE(send_time, is_receiving_replies, renewal_time, is_attesting, load, load_cursor,
-                  outage_quorum, size_retention_s)
+                  outage_quorum, voter_count_sequence)
 };
 
 enum class HeartbeatOutcome : uint8_t {
@@ -161,9 +157,7 @@ struct RevocationVotes {
   Timestamp send_time;
   // The latest `send_time` that the sender has from the receiver. The votes expire relative to it.
   std::optional<Timestamp> receiver_time;
-  // Lower bounds of the cluster sizes that suspects may have declared to any monitor until `send_time`.
-  std::map<NodeIdentity, uint32_t> retained_sizes;
-  RONDE_SERIALIZE(key_revision, suspects, send_time, receiver_time, retained_sizes)
+  RONDE_SERIALIZE(key_revision, suspects, send_time, receiver_time)
 };
 
 }  // namespace ronde

@@ -33,6 +33,11 @@ constexpr TimeDelta kMaxRenewalAgeAtStart = kSilenceTimeout - kVoteLifetime - kC
 constexpr size_t kMaxRevocationBatchSize = 100;
 // The media that a monitor passes on as a detour must not delay its heartbeats, or etcd on the same host.
 constexpr size_t kMaxForwardedBytesPerSecond = 25'000'000;
+// A revoked node counts as a silent voter for this long. It may return on the other side of a partition, and
+// a zone that has become the majority of a shrunken view would otherwise keep its leases and its clients.
+constexpr TimeDelta kRevokedVoterRetention = 30s;
+// Revoked nodes count only up to this cluster size.
+constexpr uint32_t kMaxRetainedVoterCount = 10;
 constexpr std::string_view kMonitorRecordVersion = "1";
 
 // A `receiver_time` in the future refers to the clock of an earlier boot.
@@ -51,14 +56,14 @@ Monitor::Monitor(Config config, Scheduler& scheduler, Messenger& messenger, Meta
       metadata_store_(metadata_store),
       counters_(counters),
       start_time_(scheduler.GetNow()),
-      stored_quorum_size_(config_.address, scheduler, metadata_store),
       load_table_(scheduler.GenerateRandom()),
       directory_(metadata_store, {.on_node_added = [this](const NodeRecord& node) { AddNode(node.identity); },
                                   .on_node_revoked =
                                       [this](const NodeIdentity& node) {
-                                        detector_.RemoveNode(node);
+                                        detector_.RemoveNode(node, scheduler_.GetNow());
                                         load_table_.RemoveNode(node.id);
                                         revocation_retry_times_.erase(node);
+                                        revocation_time_ = scheduler_.GetNow();
                                       },
                                   .on_updated = [this] { HandleDirectoryUpdate(); }}),
       view_server_(scheduler, messenger, metadata_store, directory_, counters),
@@ -88,7 +93,7 @@ Monitor::Monitor(Config config, Scheduler& scheduler, Messenger& messenger, Meta
   detector_timer_.StartPeriodic(kDetectorInterval);
 }
 
-Revision Monitor::GetKeyRevision() const { return directory_.GetMonitorKeyRevision(key_); }
+Revision Monitor::GetKeyRevision() const { return directory_.GetKeyRevision(key_); }
 
 bool Monitor::IsRegistered() const {
   return registration_revision_ && GetKeyRevision() >= *registration_revision_;
@@ -107,7 +112,6 @@ void Monitor::AddNode(const NodeIdentity& node) {
 void Monitor::HandleDirectoryUpdate() {
   detector_.SetViewVersion(directory_.GetVersion());
   activity_time_ = store_response_time_ = scheduler_.GetNow();
-  min_view_size_ = std::min(min_view_size_, static_cast<uint32_t>(directory_.GetNodes().size()));
   // Revisions of different generations are not comparable.
   if (std::exchange(cluster_generation_, directory_.GetClusterGeneration()) ==
       directory_.GetClusterGeneration())
@@ -137,6 +141,7 @@ void Monitor::HandleForwardedHeartbeat(const MessageSender& sender, ForwardedHea
 HeartbeatReply Monitor::CreateReply(const NodeIdentity& node, const Heartbeat& heartbeat) {
   HeartbeatReply reply{node, heartbeat.send_time, scheduler_.GetNow(), DecideOutcome(node, heartbeat)};
   reply.monitor_wall_time = wall_clock_.GetWallTime();
+  has_reported_time_ = true;
   reply.clock_lead_ms =
       static_cast<uint32_t>(std::max(reply.monitor_wall_time - scheduler_.GetWallTime(), TimeDelta()) / 1ms);
   reply.view_version = directory_.GetVersion();
@@ -153,7 +158,10 @@ HeartbeatOutcome Monitor::DecideOutcome(const NodeIdentity& node, const Heartbea
   if (!IsRegistered()) {
     if (!CanGrantBeforeRegistration(node, heartbeat)) return HeartbeatOutcome::kWithheld;
     // A later vote must count the silence from this grant.
-    detector_.HandleHeartbeat(node, {.is_receiving_replies = true, .outage_quorum = heartbeat.outage_quorum},
+    detector_.HandleHeartbeat(node,
+                              {.is_receiving_replies = true,
+                               .outage_quorum = heartbeat.outage_quorum,
+                               .voter_count_sequence = heartbeat.voter_count_sequence},
                               GetKeyRevision(), scheduler_.GetNow());
     return HeartbeatOutcome::kGranted;
   }
@@ -175,26 +183,24 @@ void Monitor::HandleVotes(const MessageSender& sender, RevocationVotes votes) {
     return counters_.Increment("monitor_votes_from_unknown_addresses");
   }
   const Timestamp now = scheduler_.GetNow();
-  const bool needs_sizes = !votes.retained_sizes.empty() && detector_.HasSilentNode(start_time_);
-  if (needs_sizes && AreVotesCurrent(votes, now)) detector_.RaiseAssumedSizes(votes.retained_sizes);
   const ReceivedVotes previous = std::exchange(received_votes_[sender.address], {std::move(votes), now});
   // The sender could not count the votes that it has received, since their `receiver_time` was too old.
-  // Its own are current only while it receives votes, even empty ones.
-  if (published_votes_.suspects.empty() ? needs_sizes : previous.arrival_time < now - kVoteLifetime / 2) {
+  if (!published_votes_.suspects.empty() && previous.arrival_time < now - kVoteLifetime / 2) {
     SendVotes(sender.address);
   }
   RevokeSuspects();
 }
 
 void Monitor::RunDetector() {
-  wall_clock_.SampleHostClock();
+  // A time that no node has seen needs no slew after its correction.
+  if (std::exchange(has_reported_time_, false)) wall_clock_.SampleHostClock();
   UpdateIdleState();
   const bool needs_write = !IsRegistered() || detector_.HasVoteToWithdraw(GetKeyRevision());
   if (needs_write && scheduler_.GetNow() >= next_key_write_time_) WriteKey();
   if (!IsRegistered()) return;
-  if (!std::exchange(has_run_detector_, true))
-    detector_.AssumeClusterSize(std::min(min_view_size_, stored_quorum_size_.GetSize().value_or(UINT32_MAX)));
-  stored_quorum_size_.UpdateSize(detector_.ComputeMinClusterSize());
+  if (!std::exchange(has_run_detector_, true) && directory_.GetVoterCount())
+    detector_.AssumeClusterSize(directory_.GetVoterCount()->confirmed);
+  UpdateVoterCount();
   ProbeStore();
   PublishVotes();
   RevokeSuspects();
@@ -212,13 +218,38 @@ void Monitor::WriteKey() {
   next_key_write_time_ =
       scheduler_.GetNow() + (registration_revision_ ? kWriteRetryInterval : kFirstWriteRetryInterval);
   counters_.Increment("monitor_key_writes");
+  metadata_store_.ExecuteTransaction({.writes = {{key_, std::string(kMonitorRecordVersion)}}},
+                                     guard_.Bind([this](const Result<MetadataResponse>& response) {
+                                       if (!response) return counters_.Increment("monitor_store_errors");
+                                       if (!registration_revision_)
+                                         registration_revision_ = response->revision;
+                                     }));
+}
+
+void Monitor::UpdateVoterCount() {
+  const Timestamp now = scheduler_.GetNow();
+  if (now < next_voter_count_write_time_) return;
+  const std::string key(kVoterCountKey);
+  auto size = static_cast<uint32_t>(directory_.GetNodes().size());
+  // No node has a lease by its peers before the first write.
+  VoterCount next{size, size};
+  if (const std::optional<VoterCount>& count = directory_.GetVoterCount()) {
+    if (now < revocation_time_ + kRevokedVoterRetention)
+      size = std::max(size, std::min(count->required, kMaxRetainedVoterCount));
+    // A silent node would miss a lower count, which would then only delay its revocation.
+    if ((count->required == size && count->confirmed == size) ||
+        !detector_.IsVoterCountAcknowledged(count->sequence) ||
+        detector_.HasSilentNode(now - kMonitorLossTimeout))
+      return;
+    next = {size, std::min(count->required, size), static_cast<uint8_t>(count->sequence + 1)};
+  } else if (directory_.GetKeyRevision(key) != 0) {
+    return;  // A later release has written it.
+  }
+  next_voter_count_write_time_ = now + kWriteRetryInterval;
   metadata_store_.ExecuteTransaction(
-      {.writes = {{key_, std::string(kMonitorRecordVersion)}}, .reads = {stored_quorum_size_.GetRange()}},
+      {.conditions = {{key, directory_.GetKeyRevision(key)}}, .writes = {{key, EncodeVoterCount(next)}}},
       guard_.Bind([this](const Result<MetadataResponse>& response) {
-        if (!response) return counters_.Increment("monitor_store_errors");
-        if (registration_revision_) return;
-        registration_revision_ = response->revision;
-        stored_quorum_size_.HandleRead(response->reads.at(0));
+        if (!response) counters_.Increment("monitor_store_errors");
       }));
 }
 
@@ -266,7 +297,6 @@ void Monitor::PublishVotes() {
 void Monitor::SendVotes(const SocketAddress& address) {
   RevocationVotes votes = published_votes_;
   votes.send_time = scheduler_.GetNow();
-  if (!votes.suspects.empty()) votes.retained_sizes = detector_.GetRetainedSizes(votes.send_time);
   if (address == config_.address) {
     votes.receiver_time = votes.send_time;
   } else if (const auto received = received_votes_.find(address); received != received_votes_.end()) {

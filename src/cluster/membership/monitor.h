@@ -7,7 +7,6 @@
 #include "cluster/membership/messenger.h"
 #include "cluster/membership/node_directory.h"
 #include "cluster/membership/slewing_clock.h"
-#include "cluster/membership/stored_quorum_size.h"
 #include "cluster/membership/view_server.h"
 
 namespace ronde {
@@ -50,6 +49,8 @@ class Monitor {
   void RunDetector();
   void UpdateIdleState();
   void WriteKey();
+  // Moves the committed `VoterCount` one step toward the size of the view.
+  void UpdateVoterCount();
   void ProbeStore();
   void HandleProbeResponse(const Result<MetadataResponse>& response);
   bool MayStartVote(const NodeIdentity& node) const;
@@ -66,16 +67,17 @@ class Monitor {
   Counters& counters_;
   const Timestamp start_time_;
   SlewingClock wall_clock_{scheduler_};
+  bool has_reported_time_ = false;  // Since the last sample of `wall_clock_`.
   bool has_run_detector_ = false;
   Timestamp activity_time_ = start_time_;  // Of the last event that ends the idle state.
   bool is_idle_ = false;
   FailureDetector detector_;
-  StoredQuorumSize stored_quorum_size_;
   LoadTable load_table_;
   NodeDirectory directory_;
   ViewServer view_server_;
   uint32_t cluster_generation_ = 0;
-  uint32_t min_view_size_ = UINT32_MAX;  // Since the start of this process.
+  Timestamp revocation_time_ = start_time_;  // Of the last node that left the view.
+  Timestamp next_voter_count_write_time_;
   std::optional<Revision> registration_revision_;
   Timestamp next_key_write_time_;
   Timestamp next_store_probe_time_;

@@ -108,7 +108,7 @@ void MonitorClient::SendHeartbeat(MonitorState& monitor) {
   const Timestamp now = scheduler_.GetNow();
   Heartbeat heartbeat{.send_time = now, .is_receiving_replies = IsReplying(monitor), .load = local_load_};
   heartbeat.outage_quorum = PackOutageQuorum(callbacks_.get_outage_quorum());
-  heartbeat.size_retention_s = static_cast<uint8_t>(callbacks_.get_size_retention() / 1s);
+  heartbeat.voter_count_sequence = callbacks_.get_voter_count_sequence();
   if (renewal_time_ && heartbeat.is_receiving_replies) {
     heartbeat.renewal_time = *renewal_time_ + monitor.min_clock_offset;
     heartbeat.is_attesting = now >= attestation_start_time_;

@@ -19,7 +19,7 @@ class MonitorClient {
     std::function<void()> on_revoked;
     std::function<void(const SocketAddress& monitor_address, ViewVersion)> on_direct_reply;
     std::function<OutageQuorum()> get_outage_quorum;
-    std::function<TimeDelta()> get_size_retention;
+    std::function<uint8_t()> get_voter_count_sequence;
     std::function<Timestamp()> get_lease_expiry_time;
   };
 

@@ -31,9 +31,9 @@ bool NodeDirectory::IsRevoked(const NodeIdentity& node) const {
              Incarnation{CombineGenerationAndRevision(cluster_generation_, unreadable->second)};
 }
 
-Revision NodeDirectory::GetMonitorKeyRevision(const std::string& key) const {
-  const auto entry = monitor_key_revisions_.find(key);
-  return entry != monitor_key_revisions_.end() ? entry->second : 0;
+Revision NodeDirectory::GetKeyRevision(const std::string& key) const {
+  const auto entry = key_revisions_.find(key);
+  return entry != key_revisions_.end() ? entry->second : 0;
 }
 
 void NodeDirectory::ApplyChanges(const MetadataChanges& changes) {
@@ -57,29 +57,31 @@ void NodeDirectory::ApplyChanges(const MetadataChanges& changes) {
 
   if (changes.is_snapshot) unreadable_record_revisions_.clear();
   if (std::exchange(cluster_generation_, cluster_generation) != cluster_generation) {
-    monitor_key_revisions_.clear();
+    key_revisions_.clear();
     RemoveNodesIf([](const NodeRecord&) { return true; });
   } else if (changes.is_snapshot) {
-    monitor_key_revisions_.clear();
+    key_revisions_.clear();
     std::set<std::optional<NodeId>> present_ids;
     for (const MetadataEntry& entry : changes.updated) present_ids.insert(ParseNodeKey(entry.key));
     RemoveNodesIf([&](const NodeRecord& node) { return !present_ids.contains(node.identity.id); });
   }
   for (const std::string& key : changes.deleted_keys) {
     if (const std::optional<NodeId> node_id = ParseNodeKey(key)) RemoveNode(*node_id);
-    monitor_key_revisions_.erase(key);
+    key_revisions_.erase(key);
   }
   for (const MetadataEntry& entry : changes.updated) {
     if (ParseNodeKey(entry.key)) AddNode(entry);
-    if (entry.key.starts_with(kMonitorPrefix)) monitor_key_revisions_[entry.key] = entry.revision;
+    if (entry.key.starts_with(kMonitorPrefix) || entry.key == kVoterCountKey)
+      key_revisions_[entry.key] = entry.revision;
   }
   max_observed_incarnation_ = max_incarnation;
+  ApplyVoterCount(changes);
   ApplyMarks(changes);
   callbacks_.on_updated();
 }
 
 ViewChanges NodeDirectory::GetChangesSince(ViewVersion version) const {
-  ViewChanges changes{GetVersion()};
+  ViewChanges changes{.version = GetVersion(), .voter_count = voter_count_};
   for (const NodeRecord& node : nodes_) {
     changes.live_node_ids.push_back(node.identity.id);
     if (ToInteger(node.identity.incarnation) > ToInteger(version)) changes.added_nodes.push_back(node);
@@ -98,6 +100,7 @@ bool NodeDirectory::ApplyRelayedChanges(const ViewChanges& changes) {
     return !std::ranges::binary_search(changes.live_node_ids, node.identity.id);
   });
   for (const NodeRecord& node : changes.added_nodes) InsertNode(node);
+  voter_count_ = changes.voter_count;
   max_observed_incarnation_ = max_incarnation;
   for (const NodeRecord& node : nodes_) {
     const auto marks = std::ranges::lower_bound(changes.marks, node.identity.id, {}, &NodeMarks::node_id);
@@ -128,6 +131,16 @@ void NodeDirectory::InsertNode(const NodeRecord& node) {
   if (GetGeneration(node.identity.incarnation) != cluster_generation_) return;
   nodes_.insert(std::ranges::lower_bound(nodes_, node.identity.id, {}, GetNodeId), node);
   callbacks_.on_node_added(node);
+}
+
+void NodeDirectory::ApplyVoterCount(const MetadataChanges& changes) {
+  if (changes.is_snapshot || std::ranges::count(changes.deleted_keys, kVoterCountKey) > 0)
+    voter_count_.reset();
+  const auto entry = std::ranges::find(changes.updated, kVoterCountKey, &MetadataEntry::key);
+  if (entry == changes.updated.end()) return;
+  const Result<VoterCount> count = DecodeVoterCount(*entry);
+  if (!count) spdlog::error("{}", count.GetError().message);
+  voter_count_ = count ? std::optional(*count) : std::nullopt;
 }
 
 void NodeDirectory::ApplyMarks(const MetadataChanges& changes) {

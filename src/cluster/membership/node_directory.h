@@ -31,8 +31,10 @@ class NodeDirectory {
   bool IsLive(const NodeIdentity& node) const;
   bool IsRevoked(const NodeIdentity& node) const;
   uint32_t GetClusterGeneration() const { return cluster_generation_; }
-  // Zero if the key is absent.
-  Revision GetMonitorKeyRevision(const std::string& key) const;
+  // No value if its key is absent or unreadable.
+  const std::optional<VoterCount>& GetVoterCount() const { return voter_count_; }
+  // Of a monitor's key or `kVoterCountKey`, as the watch has delivered it. Zero if the key is absent.
+  Revision GetKeyRevision(const std::string& key) const;
 
   ViewVersion GetVersion() const { return ViewVersion{ToInteger(max_observed_incarnation_)}; }
   // Of the last event that the watch delivered.
@@ -50,6 +52,7 @@ class NodeDirectory {
   void RemoveNodesIf(const std::function<bool(const NodeRecord&)>& predicate);
   void AddNode(const MetadataEntry& entry);
   void InsertNode(const NodeRecord& node);
+  void ApplyVoterCount(const MetadataChanges& changes);
   void ApplyMarks(const MetadataChanges& changes);
   // The drain state never decreases.
   void SetMarks(const NodeMarks& marks);
@@ -59,7 +62,8 @@ class NodeDirectory {
   MetadataStore& metadata_store_;
   const Callbacks callbacks_;
   std::vector<NodeRecord> nodes_;
-  std::map<std::string, Revision> monitor_key_revisions_;
+  std::map<std::string, Revision> key_revisions_;
+  std::optional<VoterCount> voter_count_;
   // Registered nodes whose record has a later format. They are neither listed nor revoked.
   std::map<NodeId, Revision> unreadable_record_revisions_;
   uint32_t cluster_generation_ = 0;

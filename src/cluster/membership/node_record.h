@@ -53,11 +53,13 @@ struct NodeLoad {
   bool is_refusing_renditions = false;
   // The free slots for which the cores have no time.
   int unusable_slot_count = 0;
+  // The used slots that a recording which lost its node may still preempt.
+  int provisional_slot_count = 0;
 
   double GetShare() const { return load_percent / 100.0; }
   bool operator==(const NodeLoad&) const = default;
   RONDE_SERIALIZE(slots_used, participant_count, load_percent, is_refusing_clients, is_refusing_renditions,
-                  unusable_slot_count)
+                  unusable_slot_count, provisional_slot_count)
 };
 
 }  // namespace ronde

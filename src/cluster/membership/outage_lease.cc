@@ -11,9 +11,6 @@ constexpr TimeDelta kProbeInterval = 50ms;
 constexpr TimeDelta kOutageWindow = kRenewalLead - kClockMargin;
 // Once a peer's renewal time is known this well it is kept, since the clocks drift during a long outage.
 constexpr TimeDelta kRenewalTimePrecision = 20ms;
-// A revoked node counts as a silent peer for this long. It may return on the other side of a partition, and a
-// zone that has become the majority of a shrunken view would otherwise keep its leases and its clients.
-constexpr TimeDelta kRevokedPeerRetention = 30s;
 // A cluster of up to this many nodes is one group, and needs no relay.
 constexpr size_t kMinGroupSizeLimit = 16;
 // A group's relay is probed when most of its reports are older than the first, and is replaced when they are
@@ -74,13 +71,6 @@ OutageQuorum OutageLease::GetQuorum() const {
   return {max_incarnation_, static_cast<uint32_t>(GetClusterSize(scheduler_.GetNow()))};
 }
 
-TimeDelta OutageLease::GetSizeRetention() const {
-  const Timestamp now = scheduler_.GetNow();
-  const size_t size = std::min(GetClusterSize(now), kMaxRetainedClusterSize);
-  if (view_size_ >= size) return kRevokedPeerRetention;
-  return peak_view_size_ >= size ? std::max(now, shrink_time_ + kRevokedPeerRetention) - now : 0us;
-}
-
 void OutageLease::HandleRenewal() {
   std::erase_if(earlier_views_,
                 [this](const auto& entry) { return entry.first < *monitor_client_.GetRenewalTime(); });
@@ -89,18 +79,22 @@ void OutageLease::HandleRenewal() {
 
 void OutageLease::HandleViewChange() {
   groups_.clear();
-  earlier_views_.emplace_back(scheduler_.GetNow(),
-                              OutageQuorum{max_incarnation_, static_cast<uint32_t>(view_size_)});
+  RecordCurrentView();
   max_incarnation_ = std::max(max_incarnation_, FindMaxIncarnation(membership_.GetLiveNodes()));
-  const size_t previous_size = std::exchange(view_size_, membership_.GetLiveNodes().size());
-  RecordEarlierViewSize(previous_size);
+  view_size_ = membership_.GetLiveNodes().size();
 }
 
-void OutageLease::RecordEarlierViewSize(size_t view_size) {
-  if (view_size_ >= view_size) return;
-  const Timestamp now = scheduler_.GetNow();
-  peak_view_size_ = std::max(view_size, shrink_time_ > now - kRevokedPeerRetention ? peak_view_size_ : 0);
-  shrink_time_ = now;
+void OutageLease::SetVoterCount(const std::optional<VoterCount>& count) {
+  const auto required_count = count ? std::optional(count->required) : std::nullopt;
+  if (required_count == required_voter_count_) return;
+  RecordCurrentView();
+  required_voter_count_ = required_count;
+}
+
+void OutageLease::RecordCurrentView() {
+  earlier_views_.emplace_back(
+      scheduler_.GetNow(),
+      OutageQuorum{max_incarnation_, static_cast<uint32_t>(GetClusterSize(Timestamp::max()))});
 }
 
 void OutageLease::SendProbes() {
@@ -175,27 +169,15 @@ void OutageLease::RecordOutage(const NodeIdentity& peer, const PeerOutage& outag
 }
 
 size_t OutageLease::GetClusterSize(Timestamp renewal_time) const {
-  const bool has_shrunk = shrink_time_ > renewal_time - kRevokedPeerRetention;
-  size_t size = std::max(view_size_, has_shrunk ? std::min(peak_view_size_, kMaxRetainedClusterSize) : 0);
+  size_t size = std::max<size_t>(view_size_, required_voter_count_.value_or(0));
   for (const auto& [change_time, view] : earlier_views_) {
     if (change_time >= renewal_time) size = std::max<size_t>(size, view.cluster_size);
   }
   return size;
 }
 
-// A majority's window has a lower end because peers with an old renewal may have been revoked, and the rest
-// may then attest. With reports from all peers there is no rest. This keeps the lease of a node that renewed
-// once more than the others, in a moment between two outages.
-Timestamp OutageLease::ComputeUnanimousExpiryTime() const {
-  if (reports_.size() + 1 < GetClusterSize(*monitor_client_.GetRenewalTime())) return Timestamp::min();
-  Timestamp send_time = scheduler_.GetNow();
-  for (const auto& [peer, outage] : reports_) {
-    if (outage.max_renewal_time > *monitor_client_.GetRenewalTime() + kOutageWindow) return Timestamp::min();
-    send_time = std::min(send_time, outage.probe_send_time);
-  }
-  return send_time + kLeaseDuration;
-}
-
+// The window has a lower end because a peer with an older renewal may have been revoked. The local node can
+// have renewed after the window: a vote against it needs an attestation from within that majority too.
 Timestamp OutageLease::ComputeExpiryTime(Timestamp window_start_time) const {
   const auto is_in_window = [&](Timestamp min_time, Timestamp max_time) {
     return min_time >= window_start_time && max_time <= window_start_time + kOutageWindow;
@@ -209,32 +191,33 @@ Timestamp OutageLease::ComputeExpiryTime(Timestamp window_start_time) const {
       send_times.push_back(outage.probe_send_time);
   }
   const Timestamp renewal_time = *monitor_client_.GetRenewalTime();
-  // The local node completes the majority.
-  const size_t required_count = GetClusterSize(renewal_time) / 2;
-  if (send_times.size() < required_count || !is_in_window(renewal_time, renewal_time))
-    return Timestamp::min();
+  const size_t required_count =
+      GetClusterSize(renewal_time) / 2 + (is_in_window(renewal_time, renewal_time) ? 0 : 1);
+  if (send_times.size() < required_count) return Timestamp::min();
   std::ranges::sort(send_times, std::greater());
   return send_times[required_count - 1] + kLeaseDuration;
 }
 
 void OutageLease::UpdateExpiryTime() {
   // After a change of the view, `reports_` may have revoked nodes until the next probe.
-  if (groups_.empty() || reports_.empty()) return;
+  if (groups_.empty() || reports_.empty() || !required_voter_count_) return;
   const Timestamp renewal_time = *monitor_client_.GetRenewalTime();
   std::vector<Timestamp> window_start_times{renewal_time};
-  Timestamp max_end_time = renewal_time;
+  Timestamp max_end_time = Timestamp::min();
   for (const auto& [peer, outage] : reports_) {
-    if (outage.min_renewal_time >= renewal_time - kOutageWindow && outage.min_renewal_time < renewal_time)
-      window_start_times.push_back(outage.min_renewal_time);
+    if (outage.min_renewal_time < renewal_time) window_start_times.push_back(outage.min_renewal_time);
     if (outage.max_renewal_time <= renewal_time + kOutageWindow)
       max_end_time = std::max(max_end_time, outage.max_renewal_time);
   }
   std::ranges::sort(window_start_times);
-  Timestamp expiry_time = ComputeUnanimousExpiryTime();
+  Timestamp expiry_time = Timestamp::min();
+  Timestamp previous_end_time = Timestamp::min();
   for (const Timestamp start_time : window_start_times) {
-    expiry_time = std::max(expiry_time, ComputeExpiryTime(start_time));
-    // Later windows have only subsets of this one's peers.
-    if (start_time + kOutageWindow >= max_end_time) break;
+    const Timestamp end_time = start_time + kOutageWindow;
+    // Any other window has a subset of the previous one's nodes.
+    if (previous_end_time < max_end_time || (previous_end_time < renewal_time && end_time >= renewal_time))
+      expiry_time = std::max(expiry_time, ComputeExpiryTime(start_time));
+    previous_end_time = end_time;
   }
   if (expiry_time <= expiry_time_) return;
   expiry_time_ = expiry_time;

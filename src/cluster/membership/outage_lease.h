@@ -3,6 +3,7 @@
 #include <map>
 
 #include "cluster/membership/monitor_client.h"
+#include "cluster/membership/voter_count.h"
 
 namespace ronde {
 
@@ -23,12 +24,10 @@ class OutageLease {
   Timestamp GetExpiryTime() const { return expiry_time_; }
   // At most the quorum that applies if a heartbeat that is sent now is the last renewal.
   OutageQuorum GetQuorum() const;
-  // See `Heartbeat::size_retention_s`.
-  TimeDelta GetSizeRetention() const;
   void HandleRenewal();
   void HandleViewChange();
-  // For the nodes that were revoked before this incarnation: the view had `view_size` nodes until now.
-  void RecordEarlierViewSize(size_t view_size);
+  // Of the view. Without a value, the lease is not extended.
+  void SetVoterCount(const std::optional<VoterCount>& count);
 
  private:
   struct PeerOutage {
@@ -49,8 +48,8 @@ class OutageLease {
   // The expiry time by the peers whose last renewal is in the outage window that starts at
   // `window_start_time`.
   Timestamp ComputeExpiryTime(Timestamp window_start_time) const;
-  Timestamp ComputeUnanimousExpiryTime() const;
-  // With the recently revoked nodes, which count as silent.
+  void RecordCurrentView();
+  // The largest size of the view, or required voter count, since `renewal_time`.
   size_t GetClusterSize(Timestamp renewal_time) const;
   void UpdateExpiryTime();
 
@@ -64,9 +63,7 @@ class OutageLease {
   std::vector<std::vector<NodeIdentity>> groups_;
   size_t view_size_;
   Incarnation max_incarnation_;
-  // The largest recent size of the view, and when the view last shrank.
-  size_t peak_view_size_ = 0;
-  Timestamp shrink_time_ = Timestamp::min();
+  std::optional<uint32_t> required_voter_count_;
   // The view before each of its changes since the last renewal. A monitor may have any of them as declared.
   std::vector<std::pair<Timestamp, OutageQuorum>> earlier_views_;
   std::map<NodeIdentity, PeerOutage> reports_;

@@ -175,6 +175,18 @@ TEST(OutageLeaseTest, NodesThatRegisterDuringPartitionDoNotOutvoteTheLeaseHolder
   EXPECT_TRUE(cluster.RunUntil([&] { return !cluster.IsInStore(identity); }, 2s));
 }
 
+TEST(OutageLeaseTest, ReportOfAPeerThatHasLeftExpiresBeforeTheVote) {
+  MembershipTestCluster cluster(3);
+  const NodeIdentity identity = cluster.GetIdentity(0);
+  CutOffMajority(cluster);
+  AddTwoNodes(cluster);
+  cluster.nodes[1].should_rejoin = false;
+  cluster.world.GetMetadataService().SetReachable(cluster.nodes[1].host, true);
+  cluster.nodes[1].agent->Deregister();
+  // It checks the lease of each revoked node.
+  EXPECT_TRUE(cluster.RunUntil([&] { return !cluster.IsInStore(identity); }, 1s));
+}
+
 void RestartControlPlane(MembershipTestCluster& cluster) {
   cluster.SetControlPlaneRunning(false);
   cluster.SetControlPlaneRunning(true);
@@ -255,17 +267,40 @@ TEST(OutageLeaseTest, NodesThatRegisterBeforeRestartedMonitorsDoNotOutvoteTheLea
   EXPECT_EQ(cluster.SumCounter("monitor_revocations"), 0);
 }
 
-TEST(OutageLeaseTest, KnownIssueRestartedMonitorsMissAViewThatShrankWhileTheyWereCutFromStore) {
+TEST(OutageLeaseTest, ViewThatShrankWhileMonitorsWereCutFromStoreKeepsItsCommittedSize) {
   MembershipTestCluster cluster(5);
-  cluster.should_check_leases = false;
   SetStoreReachableByMonitors(cluster, false);
   for (const size_t index : {3, 4}) {
     cluster.nodes[index].should_rejoin = false;
     cluster.nodes[index].agent->Deregister();
   }
   cluster.RunFor(31s);
-  AddNodesBeforeMonitorsRegister(cluster);
-  ExpectKnownIssue("LEAK-15", cluster.IsInStore(cluster.GetIdentity(0)) || !cluster.HasLease(0));
+  cluster.SetNodesIsolated({0, 1}, true);
+  cluster.RunFor(1s);
+  RestartControlPlane(cluster);
+  AddTwoNodes(cluster);
+  SetStoreReachableByMonitors(cluster, true);
+  cluster.RunFor(3s);
+  // `RunFor` checks the lease of each revoked node.
+  EXPECT_FALSE(cluster.IsInStore(cluster.GetIdentity(0)));
+  EXPECT_FALSE(cluster.HasLease(0));
+}
+
+// Half of the view is revoked, and the others are cut off with it before they learn that.
+TEST(OutageLeaseTest, ReportsOfRevokedPeersDoNotSupportANodeThatNewNodesOutvote) {
+  MembershipTestCluster cluster(4);
+  const NodeIdentity identity = cluster.GetIdentity(0);
+  for (const size_t index : {0, 1})
+    cluster.world.GetMetadataService().SetReachable(cluster.nodes[index].host, false);
+  cluster.SetNodesIsolated({2, 3}, true);
+  ASSERT_TRUE(cluster.RunUntil([&] { return cluster.SumCounter("monitor_revocations") == 2; }, 1s));
+  cluster.SetNodesIsolated({2, 3}, false);
+  for (int count = 0; count < 2; ++count) cluster.nodes.push_back({cluster.world.AddHost()});
+  cluster.SetNodesIsolated({0, 1, 2, 3}, true);
+  for (const size_t index : {4, 5}) cluster.StartNode(index);
+  cluster.RunFor(3s);
+  EXPECT_FALSE(cluster.IsInStore(identity));
+  EXPECT_FALSE(cluster.HasLease(0));
 }
 
 TEST(OutageLeaseTest, KnownIssueReplacementsOfFailedMajorityRevokeNobody) {

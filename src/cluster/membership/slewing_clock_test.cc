@@ -1,7 +1,6 @@
 #include <gtest/gtest.h>
 
 #include "cluster/membership/membership_test_support.h"
-#include "testing/known_issue.h"
 
 namespace ronde {
 namespace {
@@ -47,7 +46,7 @@ TEST(SlewingClockTest, DoesNotAccumulateErrorsOfSingleHosts) {
   }
 }
 
-TEST(SlewingClockTest, KnownIssueDoesNotAccumulateErrorsWithoutNodes) {
+TEST(SlewingClockTest, DoesNotAccumulateErrorsWithoutNodes) {
   MembershipTestCluster cluster(1);
   cluster.CrashProcess(cluster.nodes[0]);
   for (size_t index = 0; index < 3; ++index) {
@@ -59,7 +58,7 @@ TEST(SlewingClockTest, KnownIssueDoesNotAccumulateErrorsWithoutNodes) {
   cluster.StartNode(0);
   cluster.RunFor(3s);
   const WallTime cluster_time = cluster.nodes[0].agent->GetClusterClock().GetWallTime();
-  ExpectKnownIssue("FIX-122", cluster_time < cluster.monitors[4].host.GetWallTime() + 1s);
+  EXPECT_LT(std::chrono::abs(cluster_time - cluster.monitors[4].host.GetWallTime()), 5ms);
 }
 
 TEST(SlewingClockTest, NewNodeDoesNotEndASlewWhileTwoMonitorsAreBehind) {

@@ -5,6 +5,7 @@
 
 #include "cluster/membership/message.h"
 #include "cluster/membership/node_record.h"
+#include "cluster/membership/voter_count.h"
 
 // What a node asks of a monitor while its own connection to the metadata store is impaired.
 
@@ -24,7 +25,8 @@ struct ViewChanges {
   std::vector<NodeId> live_node_ids;  // Sorted.
   std::vector<NodeRecord> added_nodes;
   std::vector<NodeMarks> marks;  // Of the nodes that are not schedulable.
-  RONDE_SERIALIZE(version, live_node_ids, added_nodes, marks)
+  std::optional<VoterCount> voter_count;
+  RONDE_SERIALIZE(version, live_node_ids, added_nodes, marks, voter_count)
 };
 
 struct ViewRequest {

@@ -262,7 +262,7 @@ TEST_F(OverloadControlTest, CountsABurstOfRenditionsAtTheCostOfTheRunningOnes) {
 TEST_F(OverloadControlTest, PublishesRefusalsForItsEncoderLoad) {
   Start();
   Membership& membership = *cluster_->GetNode(0).membership;
-  membership.SetLocalSlotsUsed(1);
+  membership.SetLocalSlotsUsed(1, 0);
   for (const double load : {0.95, 0.5, 0.3}) {
     encoder_load_ = load;
     world_.RunFor(2s);
@@ -274,7 +274,7 @@ TEST_F(OverloadControlTest, PublishesRefusalsForItsEncoderLoad) {
 TEST_F(OverloadControlTest, PublishesTheSlotsThatItsCoresCannotEncode) {
   Start();
   Membership& membership = *cluster_->GetNode(0).membership;
-  membership.SetLocalSlotsUsed(2);
+  membership.SetLocalSlotsUsed(2, 0);
   for (const auto& [load, expected_count] : {std::pair(0.02, 24), {0.4, 4}, {1.0, 2}}) {
     encoder_load_ = load;
     world_.RunFor(2s);

@@ -22,6 +22,9 @@ constexpr TimeDelta kInputPollInterval = 50ms;
 constexpr TimeDelta kReleaseTimeout = 800ms;
 // The SDK tries to resume for 120 s. A longer time holds a slot for longer.
 constexpr TimeDelta kMaxSuspensionDuration = 125s;
+// For this long, a slot that a failover took without a recording is provisional. A recording whose senders
+// were on the failed node asks for its slot only once they have resumed.
+constexpr TimeDelta kProvisionalSlotDuration = 10s;
 
 bool IsOutsideReserve(const Membership& membership, const StartRenditionRequest& request) {
   if (request.admission_class == AdmissionClass::kFailover || request.predecessor) return true;
@@ -41,12 +44,17 @@ struct RenditionHost::Rendition {
     output->MarkRecordingActivity(last_use_time);
   }
   bool IsRunning() const { return output && output->IsWriting(); }
+  bool IsProvisional(Timestamp now) const {
+    return now < provisional_end_time && !request.recording_id &&
+           !(output && output->GetSuspendedRecording());
+  }
   StartRenditionResponse GetResponse() const { return {StartOutcome::kStarted, output->GetLocation()}; }
 
   // The newest request.
   StartRenditionRequest request;
   NodeIdentity requester;
   Timestamp last_use_time;
+  Timestamp provisional_end_time = Timestamp::min();
   // Set while the rendition exists only for its suspended writer.
   std::optional<std::string> stop_reason;
 
@@ -254,18 +262,41 @@ std::optional<StartOutcome> RenditionHost::AdmitRendition(const RenditionId& id,
   if (!membership.HasLease() || !membership.IsControlPlaneReachable()) {
     return StartOutcome::kControlPlaneUnavailable;
   }
-  if (GetUsedSlotCount() >= membership.GetSelf().encoder_slots ||
-      !environment_.has_room_for_rendition(GetUsedSlotCount()) || !IsOutsideReserve(membership, request) ||
-      membership.IsUnschedulable(membership.GetSelf().identity.id)) {
+  const bool is_full = GetUsedSlotCount() >= membership.GetSelf().encoder_slots ||
+                       !environment_.has_room_for_rendition(GetUsedSlotCount());
+  if (!IsOutsideReserve(membership, request) ||
+      membership.IsUnschedulable(membership.GetSelf().identity.id) ||
+      (is_full && !(request.may_preempt && PreemptRendition()))) {
     environment_.counters.Increment("encoding_starts_without_slot");
     // A write that timed out may have made this node the owner, which would keep other nodes from starting.
     ownership_registry_.ReleaseUncertainOwnership(id);
     return StartOutcome::kNoSlot;
   }
   environment_.on_rendition_admitted(renditions_.size());
-  renditions_.emplace(id, std::make_unique<Rendition>());
-  membership.SetLocalSlotsUsed(GetUsedSlotCount());
+  Rendition& rendition = *renditions_.emplace(id, std::make_unique<Rendition>()).first->second;
+  if (request.admission_class == AdmissionClass::kFailover && !request.predecessor && !request.recording_id)
+    rendition.provisional_end_time = environment_.scheduler.GetNow() + kProvisionalSlotDuration;
+  PublishSlotCounts();
   return std::nullopt;
+}
+
+bool RenditionHost::PreemptRendition() {
+  const Timestamp now = environment_.scheduler.GetNow();
+  const auto victim = std::ranges::max_element(renditions_, {}, [&](const auto& entry) {
+    return std::tuple(entry.second->IsProvisional(now), !entry.first.key.IsComposite(),
+                      entry.second->provisional_end_time);
+  });
+  if (victim == renditions_.end() || !victim->second->IsProvisional(now)) return false;
+  environment_.counters.Increment("encoding_preemptions");
+  StopRendition(RenditionId(victim->first), "preempted");
+  return true;
+}
+
+void RenditionHost::PublishSlotCounts() {
+  const auto provisional_count = std::ranges::count_if(renditions_, [this](const auto& entry) {
+    return entry.second->IsProvisional(environment_.scheduler.GetNow());
+  });
+  environment_.membership.SetLocalSlotsUsed(GetUsedSlotCount(), static_cast<int>(provisional_count));
 }
 
 void RenditionHost::CreateProducer(const RenditionId& id) {
@@ -347,7 +378,7 @@ void RenditionHost::CompleteStart(const RenditionId& id, const Result<Ownership>
 void RenditionHost::RemoveRendition(const RenditionId& id, const Result<StartRenditionResponse>& response) {
   const auto entry = renditions_.extract(id);
   if (entry.mapped()->output) entry.mapped()->output->SetRecording(std::nullopt);
-  environment_.membership.SetLocalSlotsUsed(GetUsedSlotCount());
+  PublishSlotCounts();
   for (const Responder& responder : entry.mapped()->responders) responder(response);
 }
 
@@ -422,6 +453,7 @@ void RenditionHost::StopIdleRenditions() {
     if (now - last_use_time >= kIdleTimeout) idle_ids.push_back(id);
   }
   for (const RenditionId& id : idle_ids) StopRendition(id, "idle");
+  PublishSlotCounts();
 }
 
 }  // namespace ronde

@@ -57,6 +57,9 @@ class RenditionHost {
                             const Messenger::ResponseCallback<ReleaseRenditionRequest>& responder);
   // Reserves a slot, or returns the refusal.
   std::optional<StartOutcome> AdmitRendition(const RenditionId& id, const StartRenditionRequest& request);
+  // Frees a provisional slot: a transcode's, or else the latest composite's. Returns false if there is none.
+  bool PreemptRendition();
+  void PublishSlotCounts();
   void CreateProducer(const RenditionId& id);
   // Once the inputs are decodable, asks the predecessor to stop, and then acquires the ownership.
   void ContinueHandover(const RenditionId& id, const StreamLocation& predecessor, Timestamp deadline);

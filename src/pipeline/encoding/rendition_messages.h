@@ -60,12 +60,15 @@ struct StartRenditionRequest {
   std::optional<StreamLocation> failed_location;
   // The call asks for this node, so the other nodes may hold its part of the reserve.
   bool is_pinned = false;
+  // A recording that lost its node has found no free slot in the cluster, so it may take a provisional one.
+  bool may_preempt = false;
   // The recorded meeting may resume, so a request without `recording_id` only suspends the writer. Release
   // 0.2.0 finishes it.
   bool keeps_writer = false;
 
   RONDE_SERIALIZE(call_id, key, admission_class, layout, tiles, overlay, recording_id, audio_locations,
-                  version, predecessor, view_version, stopped_epoch, failed_location, is_pinned, keeps_writer)
+                  version, predecessor, view_version, stopped_epoch, failed_location, is_pinned, may_preempt,
+                  keeps_writer)
 };
 
 // Applies `request` if the node has the writer of its recording, and fails with kNotFound otherwise. It

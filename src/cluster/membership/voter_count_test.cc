@@ -1,4 +1,4 @@
-#include "cluster/membership/stored_quorum_size.h"
+#include "cluster/membership/voter_count.h"
 
 #include <gtest/gtest.h>
 
@@ -8,7 +8,7 @@
 namespace ronde {
 namespace {
 
-TEST(StoredQuorumSizeTest, MonitorsThatWereDownWhileTheClusterGrewRevokeAFailedMinority) {
+TEST(VoterCountTest, MonitorsThatWereDownWhileTheClusterGrewRevokeAFailedMinority) {
   for (const size_t first_failed_index : {0, 2, 3}) {
     MembershipTestCluster cluster(3);
     for (const size_t index : {0, 1}) cluster.CrashProcess(cluster.monitors[index]);
@@ -26,7 +26,7 @@ TEST(StoredQuorumSizeTest, MonitorsThatWereDownWhileTheClusterGrewRevokeAFailedM
   }
 }
 
-TEST(StoredQuorumSizeTest, KnownIssueRestartedMonitorsThatCouldNotStoreTheGrownSizeRevokeAFailedMinority) {
+TEST(VoterCountTest, KnownIssueRestartedMonitorsThatCouldNotStoreTheGrownSizeRevokeAFailedMinority) {
   for (const bool is_size_stored : {true, false}) {
     MembershipTestCluster cluster(3);
     cluster.RunFor(1s);
@@ -55,26 +55,33 @@ TEST(StoredQuorumSizeTest, KnownIssueRestartedMonitorsThatCouldNotStoreTheGrownS
   }
 }
 
-// Returns the size that the monitor with `own_index` assumes. `sizes` is in the order of the writes.
-std::optional<uint32_t> ReadSize(const std::vector<uint32_t>& sizes, uint16_t own_index) {
-  simulation::SimulatedWorld world(1);
-  simulation::SimulatedHost& host = world.AddHost();
-  StoredQuorumSize stored_size(host.GetAddress(own_index), host, host.GetMetadataStore());
-  std::vector<MetadataEntry> entries;
-  for (uint16_t index = 0; const uint32_t size : sizes) {
-    entries.push_back(
-        {"/ronde/quorum-sizes/" + host.GetAddress(index).ToString(), std::to_string(size), index + 1});
-    ++index;
-  }
-  stored_size.HandleRead(entries);
-  return stored_size.GetSize();
+std::pair<uint32_t, uint32_t> ReadVoterCount(MembershipTestCluster& cluster) {
+  const VoterCount count =
+      *DecodeVoterCount(cluster.world.GetMetadataService().ReadRange({std::string(kVoterCountKey)}).at(0));
+  return {count.required, count.confirmed};
 }
 
-TEST(StoredQuorumSizeTest, OnlyTheLastWrittenMajorityRaisesTheSize) {
-  EXPECT_EQ(ReadSize({3, 3, 5, 7, 7}, 0), 5);
-  EXPECT_EQ(ReadSize({3, 3, 3, 5, 5}, 0), 3);
-  EXPECT_EQ(ReadSize({5, 5, 5, 5, 3}, 4), 3);
-  EXPECT_EQ(ReadSize({3, 3, 3, 5, 5}, 4), 5);
+TEST(VoterCountTest, IsConfirmedOnlyOnceEachNodeHasSeenIt) {
+  MembershipTestCluster cluster(3);
+  cluster.nodes.push_back({cluster.world.AddHost()});
+  cluster.StartNode(3);
+  ASSERT_TRUE(cluster.RunUntil([&] { return ReadVoterCount(cluster).first == 4; }, 1s));
+  cluster.nodes[0].host.Pause();
+  cluster.RunFor(400ms);
+  EXPECT_EQ(ReadVoterCount(cluster), std::pair(4U, 3U));
+  cluster.nodes[0].host.Resume();
+  cluster.RunFor(400ms);
+  EXPECT_EQ(ReadVoterCount(cluster), std::pair(4U, 4U));
+}
+
+TEST(VoterCountTest, ReachesNodeThatIsCutFromStoreAndRetainsAtMostTenVoters) {
+  MembershipTestCluster cluster(12);
+  cluster.world.GetMetadataService().SetReachable(cluster.nodes[0].host, false);
+  for (size_t index = 8; index < 12; ++index) cluster.CrashProcess(cluster.nodes[index]);
+  cluster.world.RunFor(3s);
+  EXPECT_EQ(ReadVoterCount(cluster), std::pair(10U, 10U));
+  cluster.world.RunFor(30s);
+  EXPECT_EQ(ReadVoterCount(cluster), std::pair(8U, 8U));
 }
 
 }  // namespace
