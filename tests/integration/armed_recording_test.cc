@@ -1,4 +1,3 @@
-#include "recording/catalog/catalog_format.h"
 #include "tests/integration/api_test_support.h"
 #include "tests/integration/scripted_room_test_support.h"
 
@@ -25,25 +24,28 @@ class ArmedRecordingTest : public ApiTest {
     world_.RunFor(1s);
   }
 
-  // The participant is connected for 2 s, whether or not a controller answers.
-  void HoldMeeting(int node_index) {
+  // Returns in the instant in which the participant is admitted.
+  ScriptedParticipant& AdmitParticipant(int node_index) {
     ScriptedParticipant& alice =
         participants_.emplace_back(client_host_, cluster_.GetEndpoints(), "call", "alice");
     alice.Connect(node_index);
+    EXPECT_TRUE(world_.RunUntil([&] { return !alice.FindLastMessage("joined").is_null(); }, 1s));
+    return alice;
+  }
+  // `start_fault` runs at the admission. The participant leaves 2 s later.
+  void HoldMeeting(int node_index, const std::function<void()>& start_fault) {
+    ScriptedParticipant& alice = AdmitParticipant(node_index);
+    start_fault();
     world_.RunFor(2s);
-    ASSERT_NE(alice.FindLastMessage("joined"), nullptr);
     alice.SendMessage(R"({"type": "leave"})");
     world_.RunFor(500ms);
   }
+  void StopMetadata() { world_.GetMetadataService().SetAvailable(false); }
   bool IsNextMeetingRecorded() {
     world_.RunFor(15s);
     const ScriptedParticipant& stranger = Join("stranger", api_node_index_);
     world_.RunFor(6s);
     return stranger.FindLastMessage("call").at("recording").as_bool();
-  }
-  RecordingRecord ReadRecord() {
-    const std::string key = GetRecordKey(path_.substr(path_.rfind('/') + 1));
-    return DecodeEntry(world_.GetMetadataService().ReadRange({key}).at(0))->record;
   }
 
   int controller_index_ = 0;
@@ -51,17 +53,18 @@ class ArmedRecordingTest : public ApiTest {
 };
 
 TEST_F(ArmedRecordingTest, MeetingDuringMetadataOutageCountsAfterLossOfItsNode) {
-  world_.GetMetadataService().SetAvailable(false);
-  HoldMeeting(controller_index_);
+  HoldMeeting(controller_index_, [this] { StopMetadata(); });
   cluster_.KillNode(controller_index_);
   world_.GetMetadataService().SetAvailable(true);
   EXPECT_FALSE(IsNextMeetingRecorded());
 }
 
 TEST_F(ArmedRecordingTest, VideoDuringMetadataOutageGetsAGapFromItsFirstFrame) {
-  world_.GetMetadataService().SetAvailable(false);
   const int64_t video_time_us = client_host_.GetWallTime().time_since_epoch().count();
-  Join("alice", controller_index_);
+  // The composite needs a further transaction.
+  world_.GetMetadataService().SetLatency(20ms);
+  AdmitParticipant(controller_index_);
+  StopMetadata();
   world_.RunFor(5s);
   world_.GetMetadataService().SetAvailable(true);
   world_.RunFor(10s);
@@ -78,24 +81,24 @@ TEST_F(ArmedRecordingTest, VideoDuringMetadataOutageGetsAGapFromItsFirstFrame) {
 
 TEST_F(ArmedRecordingTest, MeetingWithoutControllerCountsAfterLossOfItsEdge) {
   const int edge_index = (controller_index_ + 2) % kNodeCount;
-  world_.GetMetadataService().SetAvailable(false);
-  cluster_.KillNode(controller_index_);
-  HoldMeeting(edge_index);
+  HoldMeeting(edge_index, [this] {
+    StopMetadata();
+    cluster_.KillNode(controller_index_);
+  });
   cluster_.KillNode(edge_index);
   world_.GetMetadataService().SetAvailable(true);
   EXPECT_FALSE(IsNextMeetingRecorded());
 }
 
 TEST_F(ArmedRecordingTest, MeetingInPartitionCountsAfterRevocationOfItsNode) {
-  ASSERT_TRUE(cluster_.SetNodePartition(controller_index_, true, true));
-  HoldMeeting(controller_index_);
+  HoldMeeting(controller_index_,
+              [this] { ASSERT_TRUE(cluster_.SetNodePartition(controller_index_, true, true)); });
   ASSERT_TRUE(cluster_.SetNodePartition(controller_index_, false, false));
   EXPECT_FALSE(IsNextMeetingRecorded());
 }
 
 TEST_F(ArmedRecordingTest, MeetingDuringMetadataOutageCountsAfterCrashOfAllNodes) {
-  world_.GetMetadataService().SetAvailable(false);
-  HoldMeeting(controller_index_);
+  HoldMeeting(controller_index_, [this] { StopMetadata(); });
   for (int index = 0; index < kNodeCount; ++index) cluster_.KillNode(index);
   world_.GetMetadataService().SetAvailable(true);
   for (int index = 0; index < kNodeCount; ++index)
@@ -105,17 +108,13 @@ TEST_F(ArmedRecordingTest, MeetingDuringMetadataOutageCountsAfterCrashOfAllNodes
   EXPECT_FALSE(IsNextMeetingRecorded());
 }
 
-class NotedMeetingTest : public ArmedRecordingTest, public testing::WithParamInterface<int> {};
+class LostFirstMeetingTest : public ArmedRecordingTest, public testing::WithParamInterface<int> {};
 
-TEST_P(NotedMeetingTest, OnlyJoinWithinGracePeriodOfLossContinuesIt) {
-  world_.GetMetadataService().SetAvailable(false);
-  Join("alice", controller_index_);
+TEST_P(LostFirstMeetingTest, OnlyJoinWithinGracePeriodOfLossContinuesIt) {
+  AdmitParticipant(controller_index_);
   cluster_.KillNode(controller_index_);
   const TimeDelta join_delay = GetParam() * 1ms;
-  const Timestamp join_time = world_.GetNow() + join_delay;
-  world_.GetMetadataService().SetAvailable(true);
-  ASSERT_TRUE(world_.RunUntil([this] { return ReadRecord().pending_stop.has_value(); }, join_delay));
-  world_.RunFor(join_time - world_.GetNow());
+  world_.RunFor(join_delay);
   const ScriptedParticipant& bob = Join("bob", api_node_index_);
   world_.RunFor(6s);
   const bool is_recording_expected = join_delay < kResumeGracePeriod;
@@ -123,7 +122,7 @@ TEST_P(NotedMeetingTest, OnlyJoinWithinGracePeriodOfLossContinuesIt) {
   EXPECT_EQ(!RequestJson("GET", path_).at("segments").as_array().empty(), is_recording_expected);
 }
 
-INSTANTIATE_TEST_SUITE_P(JoinDelayMs, NotedMeetingTest, testing::Values(4500, 5500));
+INSTANTIATE_TEST_SUITE_P(JoinDelayMs, LostFirstMeetingTest, testing::Values(4500, 5500));
 
 TEST_F(ArmedRecordingTest, RoomWhoseTakeoverEndsBeforeNextPublisherJoinsGetsAGap) {
   ScriptedRoom room(world_, cluster_, std::string(kRoomSdp));

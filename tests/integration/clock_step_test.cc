@@ -65,8 +65,8 @@ class ClockStepTest : public ApiTest {
 
 TEST_F(ClockStepTest, DoesNotRecordTheNextMeeting) { EXPECT_FALSE(IsNextMeetingRecorded(-60s)); }
 
-TEST_F(ClockStepTest, KnownIssueDoesNotRecordTheNextMeetingAfterALargeStep) {
-  ExpectKnownIssue("CORE-71", !IsNextMeetingRecorded(-1h));
+TEST_F(ClockStepTest, DoesNotRecordTheNextMeetingAfterALargeStep) {
+  EXPECT_FALSE(IsNextMeetingRecorded(-1h));
 }
 
 TEST_F(ClockStepTest, RestartedNodeKeepsASessionFromBeforeTheReadmissionRemoved) {

@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "call/state/call_keys.h"
 #include "cluster/membership/membership_keys.h"
 #include "recording/catalog/catalog_format.h"
 #include "tests/integration/api_test_support.h"
@@ -45,6 +46,15 @@ class RecordingLifecycleTest : public ApiTest {
     world_.RunFor(6s);
     EXPECT_EQ(stranger.FindLastMessage("call").at("recording"), false);
     EXPECT_EQ(CountSegments(), segment_count);
+  }
+  // As another controller would.
+  void EditHead(const CallId& call_id, const std::function<void(CallHead&)>& edit) {
+    simulation::SimulatedMetadataService& metadata = world_.GetMetadataService();
+    const std::string key = GetCallKey(kCallHeadPrefix, call_id);
+    CallHead head = *CallHeadFormat::Decode(metadata.ReadRange({key}).at(0).value, key);
+    edit(head);
+    ++head.sequence;
+    ASSERT_TRUE(metadata.ApplyTransaction({.writes = {{key, CallHeadFormat::Encode(head)}}}));
   }
   std::vector<std::string> ListRecordingEvents() const {
     std::vector<std::string> descriptions;
@@ -97,14 +107,13 @@ TEST_P(OrphanedCompositeTest, DoesNotRecordNextMeetingAfterControllerFailsWithLa
 
 INSTANTIATE_TEST_SUITE_P(Seconds, OrphanedCompositeTest, ::testing::Values(13, 16, 19));
 
-TEST_F(RecordingLifecycleTest, MeetingThatStartsDuringMetadataOutageIsNotRecorded) {
+TEST_F(RecordingLifecycleTest, MeetingThatStartsWhenAMetadataOutageEndsIsNotRecorded) {
   const size_t max_segment_count = CountSegments() + 1;
   world_.GetMetadataService().SetAvailable(false);
   Leave(alice_);
   world_.RunFor(15s);
-  Join("stranger", 3);
-  world_.RunFor(5s);
   world_.GetMetadataService().SetAvailable(true);
+  Join("stranger", 3);
   world_.RunFor(15s);
   EXPECT_EQ(GetField("stop_reason"), "participants_left");
   EXPECT_LE(CountSegments(), max_segment_count);
@@ -159,33 +168,34 @@ TEST_F(RecordingLifecycleTest, StartJustBeforeAutomaticStopRecordsNextMeeting) {
   EXPECT_GT(CountSegments(), 0);
 }
 
-TEST_F(RecordingLifecycleTest, StartHoldsWhenNodeFailsBetweenItsWriteAndItsNotice) {
+TEST_F(RecordingLifecycleTest, StartHoldsWhenItsNodeAndTheControllerFailAtItsCommit) {
   Join("bob", 0, "other");
   const int controller = FindController("other");
   api_node_index_ = controller == 3 ? 4 : 3;
   const int answering_node = api_node_index_;
   const auto count_active = [&] {
-    return world_.GetMetadataService().ReadRange({"active-recordings/", true}).size();
+    return world_.GetMetadataService().ReadRange({"recordings/", true}).size();
   };
   client_host_.SendHttpRequest(
       cluster_.GetEndpoints().http_addresses.at(answering_node),
       {"POST", "/v1/recordings", "Bearer " + cluster_.GetEndpoints().keys.api_key, R"({"call_id": "other"})"},
       1s, [](const auto&) {});
   ASSERT_TRUE(world_.RunUntil([&] { return count_active() == 2; }, 1s));
+  ASSERT_NE(controller, 0);
   cluster_.KillNode(answering_node);
+  cluster_.KillNode(controller);
   api_node_index_ = 0;
   world_.RunFor(3s);
   EXPECT_TRUE(RequestJson("GET", "/v1/calls/other").at("recording_id").is_string());
 }
 
-TEST_F(RecordingLifecycleTest, ControllerWithdrawsPendingStopOfSupersededOne) {
-  simulation::SimulatedMetadataService& metadata = world_.GetMetadataService();
-  StoredRecording stored = *DecodeEntry(metadata.ReadRange({"recordings/", true}).at(0));
-  stored.record.pending_stop = PendingStop{client_host_.GetWallTime(), client_host_.GetWallTime()};
-  ASSERT_TRUE(metadata.ApplyTransaction({.writes = {{GetRecordKey(stored.id), EncodeRecord(stored.record)},
-                                                    {"active-recordings/call", stored.id}}}));
-  world_.RunFor(1s);
-  EXPECT_FALSE(DecodeEntry(metadata.ReadRange({"recordings/", true}).at(0))->record.pending_stop);
+TEST_F(RecordingLifecycleTest, ControllerWithdrawsAbsenceThatASupersededOneHasCommitted) {
+  const WallTime now = client_host_.GetWallTime();
+  EditHead("call", [&](CallHead& head) { head.recording->absence = Absence{now, now, now + 10s}; });
+  Join("bob", 3);
+  world_.RunFor(20s);
+  EXPECT_EQ(GetField("state"), "recording");
+  EXPECT_EQ(alice_.FindLastMessage("call").at("recording"), true);
 }
 
 TEST_F(RecordingLifecycleTest, SaysWithin5SecondsThatItIsNotBeingSaved) {
@@ -262,13 +272,9 @@ TEST_F(RecordingLifecycleTest, RecordingOfCallThatNobodyJoinsEndsAfterADay) {
   path_ = StartRecording("unused");
   world_.RunFor(140s);
   EXPECT_EQ(GetField("state"), "recording");
-  // The controller learns of the older start time from the active key.
-  simulation::SimulatedMetadataService& metadata = world_.GetMetadataService();
-  StoredRecording stored = *DecodeEntry(metadata.ReadRange({"recordings/unused/", true}).at(0));
-  *stored.record.armed_time -= 24h;
-  ASSERT_TRUE(metadata.ApplyTransaction({.writes = {{GetRecordKey(stored.id), EncodeRecord(stored.record)},
-                                                    {"active-recordings/unused", stored.id}}}));
-  world_.RunFor(1s);
+  EditHead("unused", [](CallHead& head) { head.recording->request_time -= 24h; });
+  RestartNodes();
+  world_.RunFor(3s);
   EXPECT_EQ(GetField("stop_reason"), "never_started");
   EXPECT_EQ(GetField("health"), "empty");
 }

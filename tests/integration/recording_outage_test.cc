@@ -1,6 +1,7 @@
 // What a recording saves and reports while etcd or its controller is down.
 
 #include "base/auth/tokens.h"
+#include "testing/known_issue.h"
 #include "tests/integration/api_test_support.h"
 
 namespace ronde::tools {
@@ -23,7 +24,8 @@ class RecordingOutageTest : public ApiTest {
     path_ = "/v1/recordings/" + std::string(summary.at("recording_id").as_string());
   }
 
-  ScriptedParticipant& JoinWithoutCamera(bool has_microphone) {
+  // Returns in the instant in which the participant is admitted.
+  ScriptedParticipant& AdmitWithoutSources() {
     ScriptedParticipant& participant =
         participants_.emplace_back(client_host_, cluster_.GetEndpoints(), "call", "alice");
     participant.join_token = CreateJoinToken({.call_id = "call",
@@ -33,6 +35,11 @@ class RecordingOutageTest : public ApiTest {
                                              cluster_.GetEndpoints().keys.token_key);
     participant.are_sources_enabled = false;
     participant.Connect(edge_index_);
+    EXPECT_TRUE(world_.RunUntil([&] { return !participant.FindLastMessage("joined").is_null(); }, 1s));
+    return participant;
+  }
+  ScriptedParticipant& JoinWithoutCamera(bool has_microphone) {
+    ScriptedParticipant& participant = AdmitWithoutSources();
     world_.RunFor(2s);
     if (has_microphone)
       participant.SendMessage(R"({"type": "source", "kind": "microphone", "enabled": true})");
@@ -48,9 +55,13 @@ class RecordingOutageTest : public ApiTest {
 };
 
 TEST_F(RecordingOutageTest, MarksTheStartOfMeetingWithoutCameras) {
+  // The composite needs a further transaction.
+  world_.GetMetadataService().SetLatency(20ms);
+  ScriptedParticipant& alice = AdmitWithoutSources();
   SetMetadataAvailable(false);
-  JoinWithoutCamera(/*has_microphone=*/true);
-  world_.RunFor(6s);
+  world_.RunFor(2s);
+  alice.SendMessage(R"({"type": "source", "kind": "microphone", "enabled": true})");
+  world_.RunFor(10s);
   SetMetadataAvailable(true);
   world_.RunFor(10s);
   const json::value recording = RequestJson("GET", path_);
@@ -71,10 +82,11 @@ TEST_F(RecordingOutageTest, TellsCallWithoutCamerasOfItsFailedWriter) {
 }
 
 TEST_F(RecordingOutageTest, HealthHasTheFaultThatFullEtcdCannotStore) {
-  JoinWithoutCamera(/*has_microphone=*/true).SendMessage(R"({"type": "leave"})");
+  ScriptedParticipant& alice = JoinWithoutCamera(/*has_microphone=*/true);
+  alice.CloseConnection();
+  world_.RunFor(15s);
   world_.GetMetadataService().SetFull(true);
-  world_.RunFor(3s);
-  Join("alice", edge_index_);
+  alice.Connect(edge_index_);
   world_.RunFor(8s);
   EXPECT_EQ(RequestJson("GET", "/v1/recordings?health=not_saving").at("recordings").as_array().size(), 1);
   EXPECT_EQ(RequestJson("GET", path_).at("health"), "not_saving");
@@ -98,7 +110,7 @@ TEST_F(RecordingOutageTest, ReportsWriterThatHasLostItsLease) {
   EXPECT_EQ(RequestJson("GET", path_).at("health"), "incomplete");
 }
 
-TEST_F(RecordingOutageTest, MixesMicrophoneThatIsTurnedOnWithoutController) {
+TEST_F(RecordingOutageTest, RecordsMicrophoneThatIsTurnedOnWithoutController) {
   ScriptedParticipant& alice = JoinWithoutCamera(/*has_microphone=*/false);
   SetMetadataAvailable(false);
   cluster_.KillNode(controller_index_);
@@ -110,7 +122,7 @@ TEST_F(RecordingOutageTest, MixesMicrophoneThatIsTurnedOnWithoutController) {
     world_.RunFor(20ms);
   }
   world_.RunFor(200ms);
-  EXPECT_EQ(cluster_.GetNodeCounters(encoder_index_).GetValues().at("audio_mix_packets_passed"), 100);
+  EXPECT_EQ(cluster_.GetNodeCounters(alice.node_index).GetValues().at("recording_audio_packets"), 100);
 }
 
 TEST_F(RecordingOutageTest, LeavesDuringFailoverOfControllerAreNoLostConnections) {
@@ -127,19 +139,19 @@ TEST_F(RecordingOutageTest, LeavesDuringFailoverOfControllerAreNoLostConnections
   EXPECT_EQ(RequestJson("GET", path_).at("stop_reason"), "participants_left");
 }
 
-// The only participant leaves, rejoins while etcd is down, and leaves again 20 s later.
+// The only participant is lost until its composite has stopped, resumes while etcd is down, and leaves 20 s
+// later.
 class ContinuedMeetingTest : public RecordingOutageTest {
  protected:
-  void RunMeeting(bool is_first_leave_stored) {
-    ScriptedParticipant& first = Join("alice", edge_index_);
+  void RunMeeting() {
+    ScriptedParticipant& alice = Join("alice", edge_index_);
     world_.RunFor(5s);
-    SetMetadataAvailable(is_first_leave_stored);
-    first.SendMessage(R"({"type": "leave"})");
-    world_.RunFor(2s);
+    alice.CloseConnection();
+    world_.RunFor(15s);
     SetMetadataAvailable(false);
-    ScriptedParticipant& second = Join("alice", edge_index_);
+    alice.Connect(edge_index_);
     world_.RunFor(20s);
-    second.SendMessage(R"({"type": "leave"})");
+    alice.SendMessage(R"({"type": "leave"})");
     leave_time_ = client_host_.GetWallTime();
     world_.RunFor(2s);
   }
@@ -157,31 +169,29 @@ class ContinuedMeetingTest : public RecordingOutageTest {
   WallTime leave_time_;
 };
 
-TEST_F(ContinuedMeetingTest, GapOutlastsControllerAndOutdatedPendingStop) {
-  RunMeeting(/*is_first_leave_stored=*/true);
+TEST_F(ContinuedMeetingTest, GapOutlastsController) {
+  RunMeeting();
   cluster_.KillNode(controller_index_);
   SetMetadataAvailable(true);
   ExpectGapUntilLeave();
 }
 
-TEST_F(ContinuedMeetingTest, GapOutlastsControllerWithoutPendingStop) {
-  RunMeeting(/*is_first_leave_stored=*/false);
-  cluster_.KillNode(controller_index_);
+TEST_F(ContinuedMeetingTest, GapIsCommittedWhenEtcdReturns) {
+  RunMeeting();
   SetMetadataAvailable(true);
   ExpectGapUntilLeave();
 }
 
-TEST_F(ContinuedMeetingTest, GapOutlastsStartThatExecutesOutdatedPendingStop) {
-  RunMeeting(/*is_first_leave_stored=*/true);
+TEST_F(ContinuedMeetingTest, GapOutlastsStartUnderSuccessor) {
+  RunMeeting();
   cluster_.KillNode(controller_index_);
   SetMetadataAvailable(true);
   RequestJson("POST", "/v1/recordings", R"({"call_id": "call"})");
   ExpectGapUntilLeave();
 }
 
-// The restarted node has only the note's first version, and writes it before the other holders write theirs.
-TEST_F(ContinuedMeetingTest, GapOutlastsOutdatedNoteOfRestartedController) {
-  RunMeeting(/*is_first_leave_stored=*/true);
+TEST_F(ContinuedMeetingTest, GapOutlastsStartUnderRestartedController) {
+  RunMeeting();
   cluster_.KillNode(controller_index_);
   SetMetadataAvailable(true);
   ASSERT_TRUE(cluster_.RestartNode(controller_index_, EventDisk::kKept));
@@ -190,7 +200,7 @@ TEST_F(ContinuedMeetingTest, GapOutlastsOutdatedNoteOfRestartedController) {
 }
 
 TEST_F(ContinuedMeetingTest, GapOutlastsCrashOfAllHolders) {
-  RunMeeting(/*is_first_leave_stored=*/true);
+  RunMeeting();
   for (int index = 0; index < kNodeCount; ++index) cluster_.KillNode(index);
   SetMetadataAvailable(true);
   for (int index = 0; index < kNodeCount; ++index) ASSERT_TRUE(cluster_.RestartNode(index, EventDisk::kKept));

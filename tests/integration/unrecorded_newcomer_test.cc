@@ -1,4 +1,5 @@
-// Joins on the edge of a recorded meeting whose only participant has disconnected, while etcd is down.
+// Joins and resumes on the edge of a recorded meeting whose only participant has disconnected. etcd is down,
+// except while a join is committed.
 
 #include "base/auth/tokens.h"
 #include "testing/known_issue.h"
@@ -38,12 +39,13 @@ class UnrecordedNewcomerTest : public ApiTest {
   }
 
   // Sends 1 s of speech, and returns how many of its packets reach the recording.
-  int64_t CountRecordedPackets(ScriptedParticipant& speaker) {
+  int64_t CountRecordedPackets(ScriptedParticipant& speaker,
+                               const char* counter_name = "recording_audio_packets") {
     const auto get_total_count = [&] {
       int64_t packet_count = 0;
       for (int node_index = 0; node_index < kNodeCount; ++node_index) {
         auto counters = cluster_.GetNodeCounters(node_index).GetValues();
-        packet_count += counters["audio_mix_packets_passed"];
+        packet_count += counters[counter_name];
       }
       return packet_count;
     };
@@ -54,6 +56,25 @@ class UnrecordedNewcomerTest : public ApiTest {
     }
     world_.RunFor(500ms);
     return get_total_count() - previous_count;
+  }
+
+  bool IsSpeechSaved(ScriptedParticipant& speaker) {
+    return CountRecordedPackets(speaker, "recording_track_segments_saved") > 0;
+  }
+
+  ScriptedParticipant& JoinBetweenOutages(const std::string& identity) {
+    world_.GetMetadataService().SetAvailable(true);
+    ScriptedParticipant& participant =
+        participants_.emplace_back(client_host_, cluster_.GetEndpoints(), "call", identity);
+    const Timestamp deadline = world_.GetNow() + 5s;
+    while (participant.FindLastMessage("joined").is_null() && world_.GetNow() < deadline) {
+      participant.Connect(edge_index_);
+      world_.RunUntil(
+          [&] { return !participant.is_open || !participant.FindLastMessage("joined").is_null(); }, 1s);
+    }
+    world_.GetMetadataService().SetAvailable(false);
+    EXPECT_TRUE(world_.RunUntil([&] { return participant.IsInCall(); }, 1s));
+    return participant;
   }
 
   static bool IsToldOfRecording(const ScriptedParticipant& participant) {
@@ -89,9 +110,9 @@ class UnrecordedNewcomerTest : public ApiTest {
 };
 
 TEST_F(UnrecordedNewcomerTest, IsNotRecordedUnderControllerWithoutLease) {
-  ExpireControllerLease();
   world_.RunFor(6s);
-  ScriptedParticipant& newcomer = Join("newcomer", edge_index_);
+  ScriptedParticipant& newcomer = JoinBetweenOutages("newcomer");
+  ExpireControllerLease();
   world_.RunFor(100ms);
   EXPECT_EQ(newcomer.FindLastMessage("call").at("recording"), false);
   EXPECT_EQ(CountRecordedPackets(newcomer), 0);
@@ -104,9 +125,9 @@ TEST_F(UnrecordedNewcomerTest, IsNotRecordedUnderControllerWithoutLease) {
 }
 
 TEST_F(UnrecordedNewcomerTest, IsNotRecordedBySuccessorOfControllerWithoutLease) {
-  ExpireControllerLease();
   world_.RunFor(6s);
-  ScriptedParticipant& newcomer = Join("newcomer", edge_index_);
+  ScriptedParticipant& newcomer = JoinBetweenOutages("newcomer");
+  ExpireControllerLease();
   world_.RunFor(20s);
   EXPECT_EQ(newcomer.FindLastMessage("call").at("recording"), false);
 
@@ -131,7 +152,7 @@ TEST_F(UnrecordedNewcomerTest, IsNotRecordedIfItJoinsAfterCrashOfControllerThatS
 
 TEST_F(UnrecordedNewcomerTest, IsNotRecordedByControllerThatHasLostItsDisk) {
   world_.RunFor(7s);
-  const ScriptedParticipant& newcomer = Join("newcomer", edge_index_);
+  const ScriptedParticipant& newcomer = JoinBetweenOutages("newcomer");
   world_.RunFor(2s);
   cluster_.KillNode(controller_index_);
   ASSERT_TRUE(cluster_.RestartNode(controller_index_, EventDisk::kEmpty));
@@ -140,8 +161,8 @@ TEST_F(UnrecordedNewcomerTest, IsNotRecordedByControllerThatHasLostItsDisk) {
 }
 
 TEST_F(UnrecordedNewcomerTest, IsNeverToldOfTheRecording) {
-  ExpireControllerLease();
-  world_.RunFor(6s);
+  world_.RunFor(5500ms);
+  world_.GetMetadataService().SetAvailable(true);
   ScriptedParticipant& newcomer =
       participants_.emplace_back(client_host_, cluster_.GetEndpoints(), "call", "newcomer");
   newcomer.Connect(edge_index_);
@@ -151,9 +172,8 @@ TEST_F(UnrecordedNewcomerTest, IsNeverToldOfTheRecording) {
 
 TEST_F(UnrecordedNewcomerTest, DoesNotInterruptRecordingOfResumedMeeting) {
   ScriptedParticipant& alice = participants_.back();
-  ExpireControllerLease();
-  world_.RunFor(5s);
-  Join("newcomer", edge_index_);
+  world_.RunFor(6s);
+  JoinBetweenOutages("newcomer");
   world_.RunFor(1s);
   alice.Connect(edge_index_);
   world_.RunFor(1s);
@@ -167,7 +187,7 @@ TEST_F(UnrecordedNewcomerTest, IsOmittedFromRecordingThatResumesUnderControllerW
   ScriptedParticipant& alice = participants_.back();
   world_.RunFor(8s);
   const WallTime join_time = client_host_.GetWallTime();
-  EXPECT_EQ(CountRecordedPackets(Join("newcomer", edge_index_)), 0);
+  EXPECT_EQ(CountRecordedPackets(JoinBetweenOutages("newcomer")), 0);
   world_.RunFor(100s);
   const WallTime resume_time = client_host_.GetWallTime();
   alice.Connect(controller_index_);
@@ -185,7 +205,7 @@ TEST_F(UnrecordedNewcomerTest, IsOmittedFromRecordingThatResumesUnderControllerW
 
 TEST_F(UnrecordedNewcomerTest, SuspendedWriterFinishesWhenEtcdReturns) {
   world_.RunFor(8s);
-  Join("newcomer", edge_index_);
+  JoinBetweenOutages("newcomer");
   world_.GetMetadataService().SetAvailable(true);
   world_.RunFor(5s);
   EXPECT_TRUE(RequestJson("GET", recording_path_).at("writer_node").is_null());
@@ -194,7 +214,7 @@ TEST_F(UnrecordedNewcomerTest, SuspendedWriterFinishesWhenEtcdReturns) {
 TEST_F(UnrecordedNewcomerTest, KeepsWriterSuspendedWhileItViewsTheComposite) {
   ScriptedParticipant& alice = participants_.back();
   world_.RunFor(8s);
-  Join("newcomer", edge_index_).SendMessage(R"({"type": "view", "view": {"layout": "composite"}})");
+  JoinBetweenOutages("newcomer").SendMessage(R"({"type": "view", "view": {"layout": "composite"}})");
   world_.RunFor(15s);
   alice.Connect(edge_index_);
   world_.RunFor(1s);
@@ -207,12 +227,12 @@ TEST_F(UnrecordedNewcomerTest, ResumedMeetingIsRecordedIfEtcdFailsAfterComposite
   ScriptedParticipant& alice = participants_.back();
   world_.GetMetadataService().SetAvailable(true);
   world_.RunFor(8s);
-  Join("newcomer", edge_index_);
+  JoinBetweenOutages("newcomer");
   world_.RunFor(15s);
   world_.GetMetadataService().SetAvailable(false);
   alice.Connect(edge_index_);
   world_.RunFor(1s);
-  ExpectKnownIssue("FIX-61", CountRecordedPackets(alice) > 0);
+  ExpectKnownIssue("FIX-61", IsSpeechSaved(alice));
   EXPECT_TRUE(IsSpeechRecordedOrLossReported(alice));
 }
 
@@ -222,7 +242,7 @@ TEST_F(UnrecordedNewcomerTest, ResumedMeetingIsRecordedAfterIdleTimeoutOfComposi
   world_.RunFor(30s);
   alice.Connect(edge_index_);
   world_.RunFor(1s);
-  ExpectKnownIssue("FIX-61", CountRecordedPackets(alice) > 0);
+  ExpectKnownIssue("FIX-61", IsSpeechSaved(alice));
   EXPECT_TRUE(IsSpeechRecordedOrLossReported(alice));
 }
 
@@ -233,18 +253,18 @@ class RejoinedMeetingTest : public UnrecordedNewcomerTest {
 
 TEST_F(RejoinedMeetingTest, IsRecordedOrReportedUnderControllerWithLease) {
   world_.RunFor(3s);
-  EXPECT_TRUE(IsSpeechRecordedOrLossReported(Join("alice", edge_index_)));
+  EXPECT_TRUE(IsSpeechRecordedOrLossReported(JoinBetweenOutages("alice")));
 }
 
 TEST_F(RejoinedMeetingTest, IsRecordedWithoutEtcd) {
   world_.RunFor(3s);
-  ExpectKnownIssue("FIX-61", CountRecordedPackets(Join("alice", edge_index_)) > 0);
+  ExpectKnownIssue("FIX-61", IsSpeechSaved(JoinBetweenOutages("alice")));
 }
 
 TEST_F(RejoinedMeetingTest, IsRecordedOrReportedUnderControllerWithoutLease) {
   ExpireControllerLease();
   world_.RunFor(1500ms);
-  EXPECT_TRUE(IsSpeechRecordedOrLossReported(Join("alice", edge_index_)));
+  EXPECT_TRUE(IsSpeechRecordedOrLossReported(JoinBetweenOutages("alice")));
 }
 
 }  // namespace

@@ -10,7 +10,6 @@ namespace ronde {
 
 class CallHistory;
 class Disk;
-class SlotShortage;
 class SpeakerOrders;
 
 // The services of one incarnation that controllers use. They outlive them.
@@ -19,11 +18,10 @@ struct ControllerContext {
   Messenger& messenger;
   Membership& membership;
   Counters& counters;
-  CallHistory* history = nullptr;               // Without it, no timeline is kept.
-  Disk* disk = nullptr;                         // Without it, speaker orders are kept in memory only.
-  const SlotShortage* slot_shortage = nullptr;  // ControllerService sets it for its controllers.
-  MetadataStore* metadata_store = nullptr;      // Likewise.
-  SpeakerOrders* speaker_orders = nullptr;      // Likewise.
+  CallHistory* history = nullptr;           // Without it, no timeline is kept.
+  Disk* disk = nullptr;                     // Without it, speaker orders are kept in memory only.
+  MetadataStore* metadata_store = nullptr;  // ControllerService sets it for its controllers.
+  SpeakerOrders* speaker_orders = nullptr;  // Likewise.
 };
 
 }  // namespace ronde

@@ -7,7 +7,6 @@
 #include "call/controller/call_placer.h"
 #include "call/controller/call_waker.h"
 #include "call/controller/edge_coverage.h"
-#include "call/controller/slot_shortage.h"
 #include "call/controller/speaker_orders.h"
 #include "call/protocol/pause_detector.h"
 #include "call/protocol/preview_messages.h"
@@ -55,7 +54,6 @@ class ControllerService {
   void ReleaseMovedCalls();
   void RunMaintenance();
 
-  SlotShortage slot_shortage_;
   ControllerContext context_;
   RecordingService& recording_service_;
   SpeakerOrders speaker_orders_{context_};

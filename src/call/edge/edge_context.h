@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/membership/messenger.h"
+#include "media/model/recording_sink.h"
 #include "media/policy/placement_strategy.h"
 #include "pipeline/audio/mix_observer.h"
 #include "pipeline/relay/stream_router.h"
@@ -19,6 +20,8 @@ struct EdgeContext {
   PlacementStrategy placement = PlacementStrategy::kTogether;
   CallHistory* history = nullptr;  // Without it, no timeline is kept.
   MixObserver mix_observer = nullptr;
+  // Without it, no speech is recorded.
+  std::function<std::unique_ptr<SpeechSink>()> create_speech_sink;
 };
 
 }  // namespace ronde

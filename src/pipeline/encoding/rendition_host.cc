@@ -22,6 +22,9 @@ constexpr TimeDelta kInputPollInterval = 50ms;
 constexpr TimeDelta kReleaseTimeout = 800ms;
 // The SDK tries to resume for 120 s. A longer time holds a slot for longer.
 constexpr TimeDelta kMaxSuspensionDuration = 125s;
+// For this long, a slot that a failover took without a recording is provisional. A recording whose senders
+// were on the failed node asks for its slot only once they have resumed.
+constexpr TimeDelta kProvisionalSlotDuration = 10s;
 
 bool IsOutsideReserve(const Membership& membership, const StartRenditionRequest& request) {
   if (request.admission_class == AdmissionClass::kFailover || request.predecessor) return true;
@@ -41,12 +44,17 @@ struct RenditionHost::Rendition {
     output->MarkRecordingActivity(last_use_time);
   }
   bool IsRunning() const { return output && output->IsWriting(); }
+  bool IsProvisional(Timestamp now) const {
+    return now < provisional_end_time && !request.recording_id &&
+           !(output && output->GetSuspendedRecording());
+  }
   StartRenditionResponse GetResponse() const { return {StartOutcome::kStarted, output->GetLocation()}; }
 
   // The newest request.
   StartRenditionRequest request;
   NodeIdentity requester;
   Timestamp last_use_time;
+  Timestamp provisional_end_time = Timestamp::min();
   // Set while the rendition exists only for its suspended writer.
   std::optional<std::string> stop_reason;
 
@@ -71,7 +79,6 @@ RenditionHost::RenditionHost(RenditionEnvironment environment, Messenger& messen
                           [this](const RenditionId& id) { return renditions_.contains(id); }),
       ownership_sweeper_(environment_.scheduler, metadata_store, environment_.membership,
                          environment_.counters),
-      stalled_audio_store_(environment_, messenger, metadata_store),
       idle_timer_(environment_.scheduler, [this] { StopIdleRenditions(); }),
       start_handler_(messenger.RegisterRequestHandler<StartRenditionRequest>(
           std::bind_front(&RenditionHost::HandleStartRequest, this))),
@@ -83,13 +90,6 @@ RenditionHost::RenditionHost(RenditionEnvironment environment, Messenger& messen
           })),
       release_handler_(messenger.RegisterRequestHandler<ReleaseRenditionRequest>(
           std::bind_front(&RenditionHost::ScheduleRelease, this))),
-      audio_offer_handler_(messenger.RegisterHandler<OfferStalledAudioMessage>(
-          [this](const NodeIdentity& sender, const OfferStalledAudioMessage& offer) {
-            if (!CheckSender(sender)) return;
-            for (const auto& [id, rendition] : renditions_) {
-              if (rendition->IsRunning()) rendition->producer->HandleAudioOffer(offer);
-            }
-          })),
       hide_tile_handler_(messenger.RegisterHandler<HideFrozenTileMessage>(
           [this](const NodeIdentity&, const HideFrozenTileMessage& message) { HideFrozenTile(message); })) {
   idle_timer_.StartPeriodic(kIdleCheckInterval);
@@ -205,8 +205,7 @@ void RenditionHost::HandleReleaseRequest(
     return responder(std::optional<ProducerProgress>());
   std::optional<ProducerProgress> progress;
   if (const std::optional<FramePosition> position = entry->second->output->GetLastPosition())
-    progress = {*position, entry->second->producer->GetTilePositions(),
-                entry->second->producer->ReleaseAudio()};
+    progress = {*position, entry->second->producer->GetTilePositions()};
   RemoveRendition(id, StartRenditionResponse{.outcome = StartOutcome::kNoSlot});
   environment_.counters.Increment("encoding_handovers");
   responder(progress);
@@ -263,25 +262,48 @@ std::optional<StartOutcome> RenditionHost::AdmitRendition(const RenditionId& id,
   if (!membership.HasLease() || !membership.IsControlPlaneReachable()) {
     return StartOutcome::kControlPlaneUnavailable;
   }
-  if (GetUsedSlotCount() >= membership.GetSelf().encoder_slots ||
-      !environment_.has_room_for_rendition(GetUsedSlotCount()) || !IsOutsideReserve(membership, request) ||
-      membership.IsUnschedulable(membership.GetSelf().identity.id)) {
+  const bool is_full = GetUsedSlotCount() >= membership.GetSelf().encoder_slots ||
+                       !environment_.has_room_for_rendition(GetUsedSlotCount());
+  if (!IsOutsideReserve(membership, request) ||
+      membership.IsUnschedulable(membership.GetSelf().identity.id) ||
+      (is_full && !(request.may_preempt && PreemptRendition()))) {
     environment_.counters.Increment("encoding_starts_without_slot");
     // A write that timed out may have made this node the owner, which would keep other nodes from starting.
     ownership_registry_.ReleaseUncertainOwnership(id);
     return StartOutcome::kNoSlot;
   }
   environment_.on_rendition_admitted(renditions_.size());
-  renditions_.emplace(id, std::make_unique<Rendition>());
-  membership.SetLocalSlotsUsed(GetUsedSlotCount());
+  Rendition& rendition = *renditions_.emplace(id, std::make_unique<Rendition>()).first->second;
+  if (request.admission_class == AdmissionClass::kFailover && !request.predecessor && !request.recording_id)
+    rendition.provisional_end_time = environment_.scheduler.GetNow() + kProvisionalSlotDuration;
+  PublishSlotCounts();
   return std::nullopt;
+}
+
+bool RenditionHost::PreemptRendition() {
+  const Timestamp now = environment_.scheduler.GetNow();
+  const auto victim = std::ranges::max_element(renditions_, {}, [&](const auto& entry) {
+    return std::tuple(entry.second->IsProvisional(now), !entry.first.key.IsComposite(),
+                      entry.second->provisional_end_time);
+  });
+  if (victim == renditions_.end() || !victim->second->IsProvisional(now)) return false;
+  environment_.counters.Increment("encoding_preemptions");
+  StopRendition(RenditionId(victim->first), "preempted");
+  return true;
+}
+
+void RenditionHost::PublishSlotCounts() {
+  const auto provisional_count = std::ranges::count_if(renditions_, [this](const auto& entry) {
+    return entry.second->IsProvisional(environment_.scheduler.GetNow());
+  });
+  environment_.membership.SetLocalSlotsUsed(GetUsedSlotCount(), static_cast<int>(provisional_count));
 }
 
 void RenditionHost::CreateProducer(const RenditionId& id) {
   Rendition& rendition = *renditions_.at(id);
   rendition.output = std::make_unique<RenditionOutput>(environment_, id.call_id, id.key);
   if (id.key.IsComposite()) {
-    rendition.producer = std::make_unique<Compositor>(environment_, messenger_, *rendition.output);
+    rendition.producer = std::make_unique<Compositor>(environment_, *rendition.output);
   } else {
     rendition.producer = std::make_unique<Transcoder>(environment_, *rendition.output);
   }
@@ -356,7 +378,7 @@ void RenditionHost::CompleteStart(const RenditionId& id, const Result<Ownership>
 void RenditionHost::RemoveRendition(const RenditionId& id, const Result<StartRenditionResponse>& response) {
   const auto entry = renditions_.extract(id);
   if (entry.mapped()->output) entry.mapped()->output->SetRecording(std::nullopt);
-  environment_.membership.SetLocalSlotsUsed(GetUsedSlotCount());
+  PublishSlotCounts();
   for (const Responder& responder : entry.mapped()->responders) responder(response);
 }
 
@@ -431,6 +453,7 @@ void RenditionHost::StopIdleRenditions() {
     if (now - last_use_time >= kIdleTimeout) idle_ids.push_back(id);
   }
   for (const RenditionId& id : idle_ids) StopRendition(id, "idle");
+  PublishSlotCounts();
 }
 
 }  // namespace ronde

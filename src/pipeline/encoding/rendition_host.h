@@ -10,7 +10,6 @@
 #include "pipeline/encoding/ownership_sweeper.h"
 #include "pipeline/encoding/rendition_environment.h"
 #include "pipeline/encoding/rendition_messages.h"
-#include "pipeline/encoding/stalled_audio_store.h"
 
 namespace ronde {
 
@@ -58,6 +57,9 @@ class RenditionHost {
                             const Messenger::ResponseCallback<ReleaseRenditionRequest>& responder);
   // Reserves a slot, or returns the refusal.
   std::optional<StartOutcome> AdmitRendition(const RenditionId& id, const StartRenditionRequest& request);
+  // Frees a provisional slot: a transcode's, or else the latest composite's. Returns false if there is none.
+  bool PreemptRendition();
+  void PublishSlotCounts();
   void CreateProducer(const RenditionId& id);
   // Once the inputs are decodable, asks the predecessor to stop, and then acquires the ownership.
   void ContinueHandover(const RenditionId& id, const StreamLocation& predecessor, Timestamp deadline);
@@ -80,7 +82,6 @@ class RenditionHost {
   Messenger& messenger_;
   OwnershipRegistry ownership_registry_;
   OwnershipSweeper ownership_sweeper_;
-  StalledAudioStore stalled_audio_store_;
   // Each entry holds one slot.
   std::map<RenditionId, std::unique_ptr<Rendition>> renditions_;
   Timer idle_timer_;
@@ -88,7 +89,6 @@ class RenditionHost {
   Registration resume_handler_;
   Registration stop_handler_;
   Registration release_handler_;
-  Registration audio_offer_handler_;
   Registration hide_tile_handler_;
   CallbackGuard guard_;
 };

@@ -44,7 +44,7 @@ struct StartRenditionRequest {
   CompositeOverlay overlay;
   // The recording that an H.264 composite feeds.
   std::optional<std::string> recording_id;
-  // The audio of the call, for the recording.
+  // Names the edges that can confirm that the recorded call has participants.
   std::vector<StreamLocation> audio_locations;
   // A request with a lower version than the previous one from the same node only refreshes.
   uint64_t version = 0;
@@ -60,12 +60,15 @@ struct StartRenditionRequest {
   std::optional<StreamLocation> failed_location;
   // The call asks for this node, so the other nodes may hold its part of the reserve.
   bool is_pinned = false;
+  // A recording that lost its node has found no free slot in the cluster, so it may take a provisional one.
+  bool may_preempt = false;
   // The recorded meeting may resume, so a request without `recording_id` only suspends the writer. Release
   // 0.2.0 finishes it.
   bool keeps_writer = false;
 
   RONDE_SERIALIZE(call_id, key, admission_class, layout, tiles, overlay, recording_id, audio_locations,
-                  version, predecessor, view_version, stopped_epoch, failed_location, is_pinned, keeps_writer)
+                  version, predecessor, view_version, stopped_epoch, failed_location, is_pinned, may_preempt,
+                  keeps_writer)
 };
 
 // Applies `request` if the node has the writer of its recording, and fails with kNotFound otherwise. It
@@ -105,22 +108,12 @@ struct HideFrozenTileMessage {
   RONDE_SERIALIZE(call_id, key, source, capture_time)
 };
 
-// A speaker's last packet in a recording.
-struct SpeakerProgress {
-  FramePosition position;
-  CaptureTime time;  // On the composite's timeline.
-
-  RONDE_SERIALIZE(position, time)
-};
-using AudioProgress = std::map<ParticipantId, SpeakerProgress>;
-
 // Where a rendition's successor continues.
 struct ProducerProgress {
   FramePosition position;                            // Of the last frame.
   std::map<SourceId, FramePosition> tile_positions;  // Of a composite: the newest frame of each source.
-  std::optional<AudioProgress> audio;                // Of a composite, unless its node runs 0.2.0.
 
-  RONDE_SERIALIZE(position, tile_positions, audio)
+  RONDE_SERIALIZE(position, tile_positions)
 };
 
 // From a successor to the owner. Stops the rendition if it runs under `epoch`, and answers with the position

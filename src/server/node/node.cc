@@ -95,10 +95,13 @@ void Node::LeaveCluster() {
 }
 
 void Node::HandleRequest(HttpRequest request, HttpResponder responder) {
-  if (request.method == "GET" && GetPath(request.target) == "/healthz")
-    return responder({.content_type = "text/plain", .body = "ok\n"});
-  const auto file = environment_.static_files.find(std::string(GetPath(request.target)));
-  if (request.method == "GET" && file != environment_.static_files.end()) return responder(file->second);
+  const std::string path(GetPath(request.target));
+  const auto file = environment_.static_files.find(path);
+  if (path == "/healthz" || file != environment_.static_files.end()) {
+    if (request.method != "GET") return responder(MakeAllowResponse(request.method, path, {"GET"}));
+    return responder(path == "/healthz" ? HttpResponse{.content_type = "text/plain", .body = "ok\n"}
+                                        : file->second);
+  }
   if (!incarnation_ && upgrade_ && upgrade_->IsInProgress()) {
     return responder(MakeErrorResponse(
         {ErrorCode::kUnavailable, "the cluster is migrating the data of its previous release"}));
