@@ -1,10 +1,11 @@
 #include <fmt/format.h>
 
+#include <boost/json/parse.hpp>
+
 #include "call/state/call_record.h"
 #include "cluster/membership/membership_keys.h"
 #include "cluster/membership/rendezvous_hash.h"
 #include "gateway/webhook/webhook_sender.h"
-#include "testing/known_issue.h"
 #include "testing/simulated_io/seed_count_test_support.h"
 #include "tests/integration/api_test_support.h"
 
@@ -88,260 +89,211 @@ TEST_F(WebhookTest, ReplacementKeepsItsReasonAndOrderThroughADrain) {
                           "participant.joined alice"));
 }
 
-// While etcd and the controller are down, each identity uses two nodes, in the opposite order of the other.
-class UnreportedStayTest : public ApiTest {
+// Alice and Bob are in the call when etcd fails. Nodes are named by their rank for the call.
+class WebhookOutageTest : public ApiTest {
  protected:
-  UnreportedStayTest() { api_node_index_ = node_indexes_[1]; }
-
-  void StartOutage() {
+  WebhookOutageTest() {
+    api_node_index_ = node_indexes_[1];
     world_.RunFor(3s);
+    events_.clear();
     world_.GetMetadataService().SetAvailable(false);
-    cluster_.KillNode(node_indexes_[0]);
   }
-  void EndOutage() {
-    world_.RunFor(6s);
+
+  void EndOutage(TimeDelta delay) {
+    world_.RunFor(delay);
+    ASSERT_THAT(events_, testing::IsEmpty());
     world_.GetMetadataService().SetAvailable(true);
-    world_.RunFor(10s);
+    world_.RunFor(15s);
   }
+  TimeDelta GetEventTime(size_t index) const { return TimeDelta(events_.at(index).at("time_us").as_int64()); }
 
   const std::vector<int> node_indexes_ = RankNodeIndexes(kNodeCount);
   ScriptedParticipant& alice_ = Join("alice", node_indexes_[2]);
   ScriptedParticipant& bob_ = Join("bob", node_indexes_[3]);
 };
 
-TEST_F(UnreportedStayTest, LeaveOfResumedConnectionRepeatsNoStay) {
-  StartOutage();
+TEST_F(WebhookOutageTest, DeparturesKeepTheirOrderAndTimes) {
+  const TimeDelta start_time = client_host_.GetWallTime().time_since_epoch();
+  alice_.SendMessage(R"({"type": "leave"})");
+  world_.RunFor(10s);
+  bob_.CloseConnection();
+  EndOutage(40s);
+  ASSERT_THAT(DescribeEvents(events_),
+              ElementsAre("participant.left alice left", "participant.left bob timeout", "call.ended empty"));
+  EXPECT_LT(std::chrono::abs(GetEventTime(0) - start_time), 100ms);
+  EXPECT_LT(std::chrono::abs(GetEventTime(1) - start_time - 10s - kParticipantTimeout), 2s);
+  EXPECT_EQ(GetEventTime(2) - GetEventTime(1), kEmptyMeetingTimeout);
+}
+
+TEST_F(WebhookOutageTest, LeaveOutlastsCrashOfTheController) {
+  bob_.SendMessage(R"({"type": "leave"})");
+  world_.RunFor(1s);
+  cluster_.KillNode(node_indexes_[0]);
+  world_.RunFor(30s);
+  ASSERT_TRUE(cluster_.RestartNode(node_indexes_[0], EventDisk::kEmpty));
+  EndOutage(1s);
+  EXPECT_THAT(DescribeEvents(events_), ElementsAre("call.recovered", "participant.left bob left"));
+  EXPECT_EQ(repeated_event_count_, 0);
+}
+
+TEST_F(WebhookOutageTest, LeaveOutlastsDrainOfTheController) {
+  bob_.SendMessage(R"({"type": "leave"})");
+  cluster_.DrainNode(node_indexes_[0]);
+  EndOutage(10s);
+  EXPECT_THAT(DescribeEvents(events_), ElementsAre("participant.left bob left"));
+}
+
+TEST_F(WebhookOutageTest, SessionsEndAfterCrashOfAllNodes) {
+  for (int index = 0; index < kNodeCount; ++index) cluster_.KillNode(index);
+  EndOutage(1s);
+  RestartAllNodes(EventDisk::kEmpty);
+  world_.RunFor(30s);
+  EXPECT_THAT(DescribeEvents(events_),
+              testing::UnorderedElementsAre("call.recovered", "participant.left alice timeout",
+                                            "participant.left bob timeout", "call.ended empty"));
+  EXPECT_EQ(repeated_event_count_, 0);
+}
+
+TEST_F(WebhookOutageTest, PauseOfTheControllerEndsNoSession) {
+  cluster_.SetNodePaused(node_indexes_[0], true);
+  world_.RunFor(30s);
+  cluster_.SetNodePaused(node_indexes_[0], false);
+  EndOutage(10s);
+  EXPECT_THAT(DescribeEvents(events_), testing::IsEmpty());
+}
+
+TEST_F(WebhookOutageTest, LeaveOfResumedConnectionRepeatsNoSession) {
   for (ScriptedParticipant* participant : {&alice_, &bob_}) {
-    const int first_index = participant->node_index;
-    participant->Connect(node_indexes_[2] + node_indexes_[3] - first_index);
+    participant->Connect(node_indexes_[2] + node_indexes_[3] - participant->node_index);
     world_.RunFor(1s);
+    ASSERT_TRUE(participant->IsInCall());
     participant->SendMessage(R"({"type": "leave"})");
-    world_.RunFor(200ms);
-    participant->Connect(first_index, /*uses_join_token=*/true);
   }
-  EndOutage();
-  EXPECT_THAT(DescribeEvents(events_), testing::Contains(testing::StartsWith("participant.joined")).Times(4));
+  EndOutage(6s);
+  EXPECT_THAT(DescribeEvents(events_),
+              ElementsAre("participant.left alice left", "participant.left bob left", "call.ended empty"));
 }
 
-TEST_F(UnreportedStayTest, LostStayEndsBeforeItsSuccessor) {
-  StartOutage();
-  for (const int rank : {2, 3}) {
-    ScriptedParticipant& guest = Join(fmt::format("guest{}", rank), node_indexes_[rank]);
-    guest.Connect(node_indexes_[5 - rank], /*uses_join_token=*/true);
-    world_.RunFor(1s);
-    guest.SendMessage(R"({"type": "leave"})");
+// No session exists that only its edge knows.
+TEST_F(WebhookOutageTest, JoinWithoutControllerIsNeitherAdmittedNorReported) {
+  cluster_.KillNode(node_indexes_[0]);
+  ScriptedParticipant carol(client_host_, cluster_.GetEndpoints(), "call", "carol");
+  carol.Connect(node_indexes_[4]);
+  EXPECT_FALSE(world_.RunUntil([&] { return carol.IsInCall(); }, 8s));
+  cluster_.KillNode(node_indexes_[4]);
+  EndOutage(6s);
+  EXPECT_THAT(DescribeEvents(events_), ElementsAre("call.recovered"));
+}
+
+// Without a majority of monitors, no node is revoked. etcd stays available.
+class UnrevokedNodeTest : public ApiTest {
+ protected:
+  void SetMonitorsPaused(bool is_paused) {
+    for (int index = 0; index < 3; ++index) cluster_.SetControlHostPaused(index, is_paused);
+    world_.GetMetadataService().SetAvailable(true);
   }
-  EndOutage();
-  for (const std::string identity : {"guest2", "guest3"}) {
-    std::vector<std::string> descriptions = DescribeEvents(events_);
-    std::erase_if(descriptions,
-                  [&](const std::string& text) { return text.find(identity) == std::string::npos; });
-    EXPECT_THAT(descriptions,
-                ElementsAre("participant.joined " + identity, "participant.left " + identity + " replaced",
-                            "participant.joined " + identity, "participant.left " + identity + " left"));
+
+  const std::vector<int> node_indexes_ = RankNodeIndexes(kNodeCount);
+};
+
+TEST_F(UnrevokedNodeTest, ReportsARecordingWhoseEventsWaitForMinutes) {
+  // Some of the calls have the failed node as their controller, and some as the node that delivers.
+  constexpr int kCallCount = 20;
+  world_.RunFor(3s);
+  SetMonitorsPaused(true);
+  cluster_.KillNode(1);
+  size_t recording_count = 0;
+  for (int index = 0; index < kCallCount; ++index) {
+    const HttpResponse response =
+        SendRequest({"POST", "/v1/recordings", "Bearer " + cluster_.GetEndpoints().keys.api_key,
+                     fmt::format(R"({{"call_id": "call-{}"}})", index)});
+    if (response.status != 200) continue;
+    const std::string id(json::parse(response.body).at("recording_id").as_string());
+    RequestJson("POST", fmt::format("/v1/recordings/{}/stop", id));
+    ++recording_count;
+  }
+  world_.RunFor(2min);
+  ASSERT_LT(events_.size(), 2 * recording_count);
+  SetMonitorsPaused(false);
+  world_.RunFor(15s);
+  EXPECT_EQ(events_.size(), 2 * recording_count);
+  for (const json::value& event : events_) {
+    EXPECT_THAT(DescribeEvents(events_, CallId(event.at("call_id").as_string())),
+                ElementsAre("recording.started", "recording.stopped requested"));
   }
 }
 
-TEST_F(UnreportedStayTest, StayOutlastsCrashOfItsEdge) {
-  StartOutage();
-  Join("carol", node_indexes_[3]).CloseConnection();
-  world_.RunFor(8s);
-  cluster_.KillNode(node_indexes_[3]);
-  EndOutage();
-  const std::vector<std::string> descriptions = DescribeEvents(events_);
-  ASSERT_THAT(descriptions, testing::Contains("call.recovered"));
-  ExpectKnownIssue("CORE-60", std::ranges::count(descriptions, "participant.joined carol") == 1);
-}
-
-// While etcd is down, Alice joins on a partitioned edge, and resumes on another node.
-class PartitionedJoinTest : public ApiTest {
+// Alice joins on a node that is then cut off, and resumes on another.
+class PartitionedEdgeTest : public UnrevokedNodeTest {
  protected:
   void SetUp() override {
     // Its second "participant.joined" shows that the edge has reached the controller again.
     Join("host", node_indexes_[3]);
     world_.RunFor(3s);
-    world_.GetMetadataService().SetAvailable(false);
+    SetMonitorsPaused(true);
     ASSERT_TRUE(cluster_.SetNodePartition(node_indexes_[3], true, true));
-    alice_.Connect(node_indexes_[3]);
     world_.RunFor(1s);
-    ASSERT_FALSE(alice_.GetResumeToken().empty());
     alice_.Connect(node_indexes_[1]);
     world_.RunFor(3s);
     ASSERT_TRUE(alice_.IsInCall());
   }
-  // Leaves only the events after "call.ended" in `events_`.
   void EndPartitionAfterMeeting() {
-    ASSERT_TRUE(world_.RunUntil([&] { return events_.back().at("type") == "call.ended"; }, 40s));
-    world_.RunFor(3s);
-    events_.clear();
+    world_.RunFor(40s);
     ASSERT_TRUE(cluster_.SetNodePartition(node_indexes_[3], false, false));
     world_.RunFor(8s);
-    world_.GetMetadataService().SetAvailable(true);
+    SetMonitorsPaused(false);
     world_.RunFor(5s);
-    ASSERT_EQ(CountJoins("host"), 1);
+    ASSERT_THAT(DescribeEvents(events_), testing::Contains("call.ended empty"));
+    ASSERT_EQ(CountJoins("host"), 2);
   }
   ptrdiff_t CountJoins(const std::string& identity) const {
     return std::ranges::count(DescribeEvents(events_), "participant.joined " + identity);
   }
 
-  const std::vector<int> node_indexes_ = RankNodeIndexes(kNodeCount);
-  ScriptedParticipant alice_{client_host_, cluster_.GetEndpoints(), "call", "alice"};
+  ScriptedParticipant& alice_ = Join("alice", node_indexes_[3]);
 };
 
-TEST_F(PartitionedJoinTest, LateLossRepeatsNoStayThatHasLeft) {
+TEST_F(PartitionedEdgeTest, LateLossRepeatsNoSessionThatHasLeft) {
   alice_.SendMessage(R"({"type": "leave"})");
   Join("alice", node_indexes_[1]).SendMessage(R"({"type": "leave"})");
   EndPartitionAfterMeeting();
-  EXPECT_EQ(CountJoins("alice"), 0);
+  EXPECT_EQ(CountJoins("alice"), 2);
 }
 
-TEST_F(PartitionedJoinTest, LateLossRepeatsNoStayThatHasTimedOut) {
+TEST_F(PartitionedEdgeTest, LateLossRepeatsNoSessionThatHasTimedOut) {
   alice_.CloseConnection();
   EndPartitionAfterMeeting();
-  EXPECT_EQ(CountJoins("alice"), 0);
+  EXPECT_EQ(CountJoins("alice"), 1);
 }
 
-TEST_F(PartitionedJoinTest, LateLossRepeatsNoStayThatHasTimedOutBeforeARejoin) {
+TEST_F(PartitionedEdgeTest, LateLossRepeatsNoSessionThatHasTimedOutBeforeARejoin) {
   alice_.CloseConnection();
   world_.RunFor(22s);
   Join("alice", node_indexes_[1]).SendMessage(R"({"type": "leave"})");
   EndPartitionAfterMeeting();
-  ExpectKnownIssue("FIX-103", CountJoins("alice") == 0);
+  EXPECT_EQ(CountJoins("alice"), 2);
 }
 
-// A node without a part in the call has failed, and cannot be revoked.
-class WaitingWebhookTest : public ApiTest {
- protected:
-  WaitingWebhookTest() {
-    api_node_index_ = RankNodeIndexes(kNodeCount)[0];
-    world_.RunFor(3s);
-    world_.GetMetadataService().SetAvailable(false);
-    cluster_.KillNode((api_node_index_ + 1) % kNodeCount);
-  }
-
-  void StayInCall(const std::string& identity, TimeDelta duration, bool sends_leave) {
-    ScriptedParticipant& participant = Join(identity, api_node_index_);
-    world_.RunFor(duration);
-    sends_leave ? participant.SendMessage(R"({"type": "leave"})") : participant.CloseConnection();
-  }
-
-  void EndOutage() {
-    ASSERT_THAT(events_, testing::IsEmpty());
-    world_.GetMetadataService().SetAvailable(true);
-    world_.RunFor(15s);
-  }
-};
-
-TEST_F(WaitingWebhookTest, MeetingsKeepTheirOrderAndTimes) {
-  StayInCall("alice", 30s, /*sends_leave=*/true);
-  world_.RunFor(12s);
-  StayInCall("bob", 6s, /*sends_leave=*/false);
-  world_.RunFor(40s);
-  StayInCall("carol", 2s, /*sends_leave=*/true);
-  world_.RunFor(2s);
-  Join("carol", api_node_index_);
+TEST_F(PartitionedEdgeTest, ReloadIsReportedAfterTheSessionThatItReplaces) {
+  Join("host", node_indexes_[1]);
+  ASSERT_TRUE(cluster_.SetNodePartition(node_indexes_[3], false, false));
+  SetMonitorsPaused(false);
   world_.RunFor(30s);
-  EndOutage();
-  ASSERT_THAT(
-      DescribeEvents(events_),
-      ElementsAre("call.started", "participant.joined alice", "participant.left alice left",
-                  "call.ended empty", "call.started", "participant.joined bob",
-                  "participant.left bob timeout", "call.ended empty", "call.started",
-                  "participant.joined carol", "participant.left carol left", "participant.joined carol"));
-  EXPECT_NEAR(events_[2].at("time_us").as_int64() - events_[1].at("time_us").as_int64(), 30e6, 2e6);
-}
-
-TEST_F(WaitingWebhookTest, MeetingOutlastsCrashOfTheOwner) {
-  StayInCall("alice", 6s, /*sends_leave=*/true);
-  world_.RunFor(12s);
-  cluster_.KillNode(api_node_index_);
-  ASSERT_TRUE(cluster_.RestartNode(api_node_index_, EventDisk::kKept));
-  EndOutage();
-  world_.RunFor(15s);
-  EXPECT_THAT(DescribeEvents(events_), ElementsAre("call.started", "participant.joined alice",
-                                                   "participant.left alice left", "call.ended empty"));
-  EXPECT_EQ(repeated_event_count_, 0);
-}
-
-TEST_F(WaitingWebhookTest, StayContinuesThroughCrashOfTheOwner) {
-  Join("alice", (api_node_index_ + 2) % kNodeCount);
-  StayInCall("bob", 6s, /*sends_leave=*/true);
-  world_.RunFor(1s);
-  cluster_.KillNode(api_node_index_);
-  world_.RunFor(30s);
-  ASSERT_TRUE(cluster_.RestartNode(api_node_index_, EventDisk::kKept));
-  EndOutage();
   EXPECT_THAT(DescribeEvents(events_),
-              ElementsAre("call.started", "participant.joined alice", "participant.joined bob",
-                          "participant.left bob left", "call.recovered"));
-}
-
-TEST_F(WaitingWebhookTest, MeetingsOutlastCrashOfAllNodes) {
-  StayInCall("alice", 6s, /*sends_leave=*/true);
-  world_.RunFor(12s);
-  StayInCall("bob", 3s, /*sends_leave=*/false);
-  for (int index = 0; index < kNodeCount; ++index) cluster_.KillNode(index);
-  EndOutage();
-  for (int restart_count = 0; restart_count < 2; ++restart_count) {
-    RestartAllNodes(EventDisk::kKept);
-    world_.RunFor(10s);
-  }
-  EXPECT_THAT(DescribeEvents(events_),
-              ElementsAre("call.started", "participant.joined alice", "participant.left alice left",
-                          "call.ended empty", "call.started", "participant.joined bob", "call.recovered",
-                          "participant.left bob timeout", "call.ended empty"));
-  EXPECT_EQ(repeated_event_count_, 0);
-}
-
-TEST_F(WaitingWebhookTest, MeetingsOutlastChangeOfTheOwner) {
-  StayInCall("alice", 6s, /*sends_leave=*/false);
-  world_.RunFor(40s);
-  cluster_.DrainNode(api_node_index_);
-  EndOutage();
-  ASSERT_THAT(DescribeEvents(events_), ElementsAre("call.started", "participant.joined alice",
-                                                   "participant.left alice timeout", "call.ended empty"));
-  EXPECT_NEAR(events_[3].at("time_us").as_int64() - events_[2].at("time_us").as_int64(), 5e6, 1e5);
-}
-
-TEST_F(WaitingWebhookTest, PauseOfTheOwnerEndsNoStay) {
-  Join("alice", (api_node_index_ + 2) % kNodeCount);
-  world_.RunFor(2s);
-  cluster_.SetNodePaused(api_node_index_, true);
-  world_.RunFor(30s);
-  cluster_.SetNodePaused(api_node_index_, false);
-  world_.RunFor(10s);
-  EndOutage();
-  EXPECT_THAT(DescribeEvents(events_), ElementsAre("call.started", "participant.joined alice"));
-}
-
-TEST_F(WebhookTest, ReportsARecordingWhoseEventsWaitForMinutes) {
-  api_node_index_ = RankNodeIndexes(kNodeCount)[0];
-  const auto set_monitors_paused = [&](bool is_paused) {
-    for (int index = 0; index < 3; ++index) cluster_.SetControlHostPaused(index, is_paused);
-    world_.GetMetadataService().SetAvailable(true);
-  };
-  set_monitors_paused(true);
-  cluster_.KillNode((api_node_index_ + 1) % kNodeCount);
-  const std::string id(
-      RequestJson("POST", "/v1/recordings", R"({"call_id": "call"})").at("recording_id").as_string());
-  RequestJson("POST", fmt::format("/v1/recordings/{}/stop", id));
-  world_.RunFor(2min);
-  ASSERT_THAT(events_, testing::IsEmpty());
-  set_monitors_paused(false);
-  world_.RunFor(15s);
-  EXPECT_THAT(DescribeEvents(events_), ElementsAre("recording.started", "recording.stopped requested"));
+              ElementsAre("call.started", "participant.joined alice", "participant.joined host",
+                          "participant.left host replaced", "participant.joined host"));
 }
 
 TEST_F(WebhookTest, QueueOutlastsCrashOfAllNodesAndIsDeliveredOnce) {
   get_receiver_status_ = [] { return 503; };
   Join("alice", 0).SendMessage(R"({"type": "leave"})");
   world_.RunFor(8s);
-  RestartAllNodes(EventDisk::kKept);
+  RestartAllNodes(EventDisk::kEmpty);
   get_receiver_status_ = [] { return 200; };
   Join("bob", 0);
   world_.RunFor(10s);
-  RestartAllNodes(EventDisk::kKept);
-  world_.RunFor(10s);
+  RestartAllNodes(EventDisk::kEmpty);
+  world_.RunFor(30s);
   EXPECT_THAT(DescribeEvents(events_),
               ElementsAre("call.started", "participant.joined alice", "participant.left alice left",
                           "call.ended empty", "call.started", "participant.joined bob", "call.recovered",
@@ -349,16 +301,14 @@ TEST_F(WebhookTest, QueueOutlastsCrashOfAllNodesAndIsDeliveredOnce) {
   EXPECT_EQ(repeated_event_count_, 0);
 }
 
-TEST_F(WebhookTest, StayThatSpansACrashOfAllNodesEndsBeforeItsResume) {
+TEST_F(WebhookTest, SessionContinuesThroughACrashOfAllNodes) {
   ScriptedParticipant& alice = Join("alice", 0);
   world_.RunFor(2s);
-  RestartAllNodes(EventDisk::kKept);
+  RestartAllNodes(EventDisk::kEmpty);
   alice.Connect(1);
   world_.RunFor(70s);
   EXPECT_THAT(DescribeEvents(events_),
-              ElementsAre("call.started", "participant.joined alice", "call.recovered",
-                          "participant.left alice timeout", "call.ended empty", "call.started",
-                          "participant.joined alice"));
+              ElementsAre("call.started", "participant.joined alice", "call.recovered"));
 }
 
 TEST_F(WebhookTest, RecoveredQueueOutlastsASecondCrashOfAllNodes) {
@@ -369,10 +319,10 @@ TEST_F(WebhookTest, RecoveredQueueOutlastsASecondCrashOfAllNodes) {
     RestartAllNodes(EventDisk::kKept);
   }
   get_receiver_status_ = [] { return 200; };
-  world_.RunFor(10s);
+  world_.RunFor(30s);
   EXPECT_THAT(DescribeEvents(events_),
-              ElementsAre("call.started", "participant.joined alice", "call.recovered",
-                          "participant.left alice timeout", "call.ended empty"));
+              ElementsAre("call.started", "participant.joined alice", "call.recovered", "call.recovered",
+                          "call.recovered", "participant.left alice timeout", "call.ended empty"));
 }
 
 // Nodes are named by their rank for "call". Participants use the last one.
@@ -418,7 +368,7 @@ TEST_F(WebhookRecoveryTest, OutdatedQueueReplacesNoNewerOne) {
   EXPECT_EQ(repeated_event_count_, 0);
 }
 
-TEST_F(WebhookRecoveryTest, QueueThatReturnsDuringAMeetingFollowsIt) {
+TEST_F(WebhookRecoveryTest, QueuePrecedesTheNextMeetingAfterLossOfThreeNodes) {
   get_receiver_status_ = [] { return 503; };
   AddStay("alice");
   KillNodes({0, 1, 2});
@@ -429,9 +379,9 @@ TEST_F(WebhookRecoveryTest, QueueThatReturnsDuringAMeetingFollowsIt) {
   bob.SendMessage(R"({"type": "leave"})");
   world_.RunFor(10s);
   EXPECT_THAT(DescribeEvents(events_),
-              ElementsAre("call.started", "participant.joined bob", "participant.left bob left",
-                          "call.ended empty", "call.started", "participant.joined alice",
-                          "participant.left alice left", "call.ended empty"));
+              ElementsAre("call.started", "participant.joined alice", "participant.left alice left",
+                          "call.ended empty", "call.started", "participant.joined bob",
+                          "participant.left bob left", "call.ended empty"));
 }
 
 TEST_F(WebhookRecoveryTest, ReturningNodeEndsNoStayThatASuccessorHasContinued) {
@@ -441,7 +391,6 @@ TEST_F(WebhookRecoveryTest, ReturningNodeEndsNoStayThatASuccessorHasContinued) {
   RestartNodes({1});
   alice.SendMessage(R"({"type": "leave"})");
   world_.RunFor(10s);
-  // Only their disks then tell that the stay was delivered.
   KillNodes({1, 2, 3, 4});
   RestartNodes({1, 2, 3, 4});
   RestartNodes({0});
@@ -489,7 +438,7 @@ TEST_F(WebhookTest, BacklogDoesNotDelayCopiesOfNewEvents) {
             kStayCount);
 }
 
-TEST_F(WebhookTest, RestoreOfEtcdKeepsQueuesAndOpenStays) {
+TEST_F(WebhookTest, RestoreOfEtcdKeepsItsQueuesAndEndsItsMeetings) {
   ScriptedParticipant& alice = Join("alice", 0);
   world_.RunFor(1s);
   get_receiver_status_ = [] { return 503; };
@@ -505,14 +454,11 @@ TEST_F(WebhookTest, RestoreOfEtcdKeepsQueuesAndOpenStays) {
   ASSERT_TRUE(world_.RunUntil([&] { return !alice.is_open; }, 10s));
   ASSERT_TRUE(cluster_.WaitUntilReady());
   get_receiver_status_ = [] { return 200; };
-  alice.Connect(0);
-  world_.RunFor(10s);
-  alice.SendMessage(R"({"type": "leave"})");
-  world_.RunFor(10s);
-  EXPECT_THAT(DescribeEvents(events_),
-              ElementsAre("call.started", "participant.joined alice", "participant.joined bob",
-                          "participant.left bob left", "call.recovered", "participant.left alice left",
-                          "call.ended empty"));
+  world_.RunFor(20s);
+  EXPECT_THAT(
+      DescribeEvents(events_),
+      ElementsAre("call.started", "participant.joined alice", "participant.joined bob",
+                  "participant.left bob left", "participant.left alice call_ended", "call.ended call_ended"));
 }
 
 TEST_F(WebhookTest, SuccessorDeliversQueueAndEndOfCallThatHadOneNode) {
@@ -589,15 +535,20 @@ TEST_F(WebhookTest, ReportsStayThatIsShorterThanControllerFailover) {
               testing::IsSupersetOf({"participant.joined brief", "participant.left brief left"}));
 }
 
-TEST_F(WebhookTest, MarksCallAsResumedAfterLossOfEveryCopy) {
+TEST_F(WebhookTest, MarksAResumeAfterATimeoutAndGivesEachEndTheIdOfItsStart) {
   ScriptedParticipant& alice = Join("alice", 0);
-  world_.RunFor(1s);
-  RestartAllNodes();
+  alice.CloseConnection();
+  world_.RunFor(30s);
   alice.Connect(1);
   world_.RunFor(2s);
-  ASSERT_THAT(DescribeEvents(events_), ElementsAre("call.started", "participant.joined alice", "call.started",
-                                                   "participant.joined alice"));
-  EXPECT_EQ(events_[2].at("is_resumed"), true);
+  ASSERT_THAT(DescribeEvents(events_),
+              ElementsAre("call.started", "participant.joined alice", "participant.left alice timeout",
+                          "call.ended empty", "call.started", "participant.joined alice"));
+  for (const size_t index : {0, 1, 4, 5}) EXPECT_EQ(events_[index].at("is_resumed"), index >= 4);
+  const auto get_id = [&](size_t index) { return std::string(events_[index].at("id").as_string()); };
+  EXPECT_THAT(get_id(0), testing::MatchesRegex("[0-9a-f]{16}-started"));
+  EXPECT_EQ(get_id(3), get_id(0).substr(0, 16) + "-ended");
+  EXPECT_EQ(get_id(2), get_id(1).substr(0, 16) + "-left");
 }
 
 // Participants come and go while up to two nodes at a time crash, pause or are cut off, and while the

@@ -1,0 +1,183 @@
+// Backlogs that are too large to be caused by scripted clients, so the tests write the outbox.
+
+#include <fmt/format.h>
+
+#include "call/state/call_keys.h"
+#include "recording/catalog/catalog_format.h"
+#include "testing/simulated_io/seed_count_test_support.h"
+#include "tests/integration/api_test_support.h"
+
+namespace ronde::tools {
+namespace {
+
+namespace json = boost::json;
+using ::testing::IsEmpty;
+
+class WebhookBacklogTest : public ApiTest {
+ protected:
+  explicit WebhookBacklogTest(uint64_t seed = 1) : ApiTest(seed) {
+    get_receiver_status_ = [] { return 503; };
+  }
+
+  // The events of a call have consecutive participant IDs.
+  void AddEntry(const CallId& call_id, int event_count, TimeDelta age = {}) {
+    OutboxEntry entry;
+    uint64_t& number = event_counts_[call_id];
+    for (int index = 0; index < event_count; ++index) {
+      ++number;
+      entry.events.push_back({.type = CallEventType::kParticipantJoined,
+                              .number = number,
+                              .time = client_host_.GetWallTime() - age,
+                              .participant_id = ParticipantId{number},
+                              .identity = std::string(100, 'a')});
+    }
+    ASSERT_TRUE(world_.GetMetadataService().ApplyTransaction(
+        {.writes = {{GetOutboxKey(call_id, number), OutboxFormat::Encode(entry)}}}));
+  }
+  // Returns calls of one shard.
+  static std::vector<CallId> ListCalls(size_t count) {
+    std::vector<CallId> call_ids;
+    for (int index = 0; call_ids.size() < count; ++index) {
+      const CallId call_id = fmt::format("call-{}", index);
+      if (GetOutboxPrefix(call_id).starts_with(GetOutboxShardPrefix(0))) call_ids.push_back(call_id);
+    }
+    return call_ids;
+  }
+  std::vector<MetadataEntry> ReadOutbox() {
+    return world_.GetMetadataService().ReadRange({std::string(kOutboxPrefix), true});
+  }
+  size_t MeasureOutbox() {
+    size_t size = 0;
+    for (const MetadataEntry& entry : ReadOutbox()) size += entry.key.size() + entry.value.size();
+    return size;
+  }
+  uint64_t SumCounters(std::string_view name) const {
+    uint64_t sum = 0;
+    for (int index = 0; index < kNodeCount; ++index) {
+      const auto& values = cluster_.GetNodeCounters(index).GetValues();
+      if (const auto value = values.find(name); value != values.end()) sum += value->second;
+    }
+    return sum;
+  }
+  json::value GetPendingCount() {
+    return RequestJson("GET", "/v1/cluster").at_pointer("/load/pending_webhook_count");
+  }
+  void DeliverBacklog() {
+    get_receiver_status_ = [] { return 200; };
+    world_.RunFor(70s);
+  }
+  // Each event has arrived in order, or an `events.lost` has in its place. Nothing of them is stored any
+  // more.
+  void ExpectEveryEvent(uint64_t expected_lost_count = 0) {
+    std::map<CallId, uint64_t> actual_counts;
+    uint64_t lost_count = 0;
+    for (const json::value& event : events_) {
+      uint64_t& count = actual_counts[CallId(event.at("call_id").as_string())];
+      if (event.at("type") == "events.lost") {
+        count += event.at("lost_count").to_number<uint64_t>();
+        lost_count += event.at("lost_count").to_number<uint64_t>();
+      } else {
+        ASSERT_EQ(event.at("participant_id"), ++count) << event;
+      }
+    }
+    EXPECT_EQ(actual_counts, event_counts_);
+    EXPECT_EQ(lost_count, expected_lost_count);
+    EXPECT_EQ(SumCounters("webhook_events_lost"), expected_lost_count);
+    EXPECT_THAT(ReadOutbox(), IsEmpty());
+    EXPECT_EQ(GetPendingCount(), 0);
+  }
+
+  std::map<CallId, uint64_t> event_counts_;
+};
+
+TEST_F(WebhookBacklogTest, LeavesEtcdAndOutlastsAllNodesAndTwoDisks) {
+  const std::vector<CallId> call_ids = ListCalls(20);
+  for (int index = 0; index < 1000; ++index) {
+    AddEntry(call_ids[index % 20], index % 20 == 0 ? 130 : 3);
+    world_.RunFor(10ms);
+  }
+  world_.RunFor(3s);
+  EXPECT_GT(SumCounters("webhook_pages_written"), 4);
+  EXPECT_LT(MeasureOutbox(), 130 << 10);
+  EXPECT_EQ(GetPendingCount(), 50 * 130 + 950 * 3);
+  for (int index = 0; index < kNodeCount; ++index) cluster_.KillNode(index);
+  for (int index = 0; index < kNodeCount; ++index)
+    ASSERT_TRUE(cluster_.RestartNode(index, index < 2 ? EventDisk::kEmpty : EventDisk::kKept));
+  world_.RunFor(5s);
+  EXPECT_EQ(GetPendingCount(), 50 * 130 + 950 * 3);
+  DeliverBacklog();
+  ExpectEveryEvent();
+  EXPECT_EQ(repeated_event_count_, 0);
+  for (int index = 0; index < kNodeCount; ++index) {
+    for (const auto& [name, data] : cluster_.GetNodeHost(index).GetDisk().TakeSnapshot())
+      EXPECT_FALSE(name.starts_with(kArchiveCallId)) << name;
+  }
+}
+
+TEST_F(WebhookBacklogTest, CallWithUnreadableEntryBlocksNoOtherOfItsPage) {
+  const std::vector<CallId> call_ids = ListCalls(2);
+  ASSERT_TRUE(
+      world_.GetMetadataService().ApplyTransaction({.writes = {{GetOutboxKey(call_ids[0], 0), "\x7f"}}}));
+  for (int index = 0; index < 30; ++index) AddEntry(call_ids[index % 2], 100);
+  world_.RunFor(3s);
+  ASSERT_EQ(SumCounters("webhook_pages_written"), 1);
+  DeliverBacklog();
+  world_.RunFor(30s);
+  // The page no longer has the delivered events.
+  RestartAllNodes(EventDisk::kKept);
+  world_.RunFor(5s);
+  EXPECT_EQ(events_.size(), 1500);
+  EXPECT_EQ(repeated_event_count_, 0);
+  EXPECT_EQ(GetPendingCount(), 1501);
+}
+
+TEST_F(WebhookBacklogTest, QueueIsReplacedByItsCountAfterADay) {
+  for (int index = 0; index < 20; ++index) AddEntry("old", 100, 24h - 10s);
+  AddEntry("recent", 1, 23h);
+  world_.RunFor(15s);
+  ASSERT_EQ(SumCounters("webhook_pages_written"), 1);
+  EXPECT_EQ(ReadOutbox().size(), 2);
+  AddEntry("old", 5);
+  RestartAllNodes(EventDisk::kEmpty);
+  DeliverBacklog();
+  ExpectEveryEvent(/*expected_lost_count=*/2000);
+}
+
+class WebhookBacklogFaultTest : public WebhookBacklogTest, public testing::WithParamInterface<int> {
+ protected:
+  WebhookBacklogFaultTest() : WebhookBacklogTest(GetParam()) {}
+
+  int Draw(int count) { return static_cast<int>(client_host_.GenerateRandom() % count); }
+};
+
+// Nodes crash, pause and are cut off while pages are written, delivered and replaced.
+TEST_P(WebhookBacklogFaultTest, EveryEventArrivesInOrder) {
+  const std::vector<CallId> call_ids = ListCalls(6);
+  world_.GetMetadataService().SetUnknownOutcomeProbability(0.05);
+  for (int round = 0; round < 10; ++round) {
+    const bool is_receiver_down = Draw(3) != 0;
+    get_receiver_status_ = [=, this] {
+      return is_receiver_down ? 503 : std::array{200, 200, 503, 0}[Draw(4)];
+    };
+    for (int count = 0; count < 20; ++count) AddEntry(call_ids[Draw(6)], 1 + Draw(60));
+    world_.RunFor(Draw(1500) * 1ms);
+    const int node_index = Draw(kNodeCount);
+    const int kind = Draw(3);
+    if (kind == 0) cluster_.KillNode(node_index);
+    if (kind == 1) cluster_.SetNodePaused(node_index, true);
+    if (kind == 2) std::ignore = cluster_.SetNodePartition(node_index, true, true);
+    world_.RunFor(Draw(3000) * 1ms);
+    if (kind == 0) std::ignore = cluster_.RestartNode(node_index, EventDisk::kKept);
+    if (kind == 1) cluster_.SetNodePaused(node_index, false);
+    if (kind == 2) std::ignore = cluster_.SetNodePartition(node_index, false, false);
+  }
+  world_.GetMetadataService().SetUnknownOutcomeProbability(0);
+  DeliverBacklog();
+  EXPECT_GT(SumCounters("webhook_pages_written"), 0);
+  ExpectEveryEvent();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, WebhookBacklogFaultTest, testing::Range(1, simulation::GetSeedCount(4) + 1));
+
+}  // namespace
+}  // namespace ronde::tools
