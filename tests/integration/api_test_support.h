@@ -26,6 +26,7 @@ class ScriptedParticipant {
     generation_ = generation - 1;
   }
   const std::string& GetResumeToken() const { return resume_token_; }
+  void SetResumeToken(std::string token) { resume_token_ = std::move(token); }
   void CloseConnection();
   void SendMessage(std::string text) { signalling_->SendMessage(std::move(text)); }
   // Sends 20 ms of audio that is marked as speech.

@@ -1,7 +1,5 @@
 #include <fmt/format.h>
 
-#include <boost/json/parse.hpp>
-
 #include "call/state/call_record.h"
 #include "cluster/membership/membership_keys.h"
 #include "cluster/membership/rendezvous_hash.h"
@@ -31,11 +29,11 @@ std::vector<std::string> DescribeEvents(const std::vector<json::value>& events,
 }
 
 // Returns the call's controller and its successors.
-std::vector<int> RankNodeIndexes(int node_count) {
+std::vector<int> RankNodeIndexes(int node_count, const CallId& call_id = "call") {
   std::vector<NodeRecord> nodes(node_count);
   for (int index = 0; index < node_count; ++index) nodes[index].identity.id = NodeId(index);
   std::vector<int> node_indexes;
-  for (const NodeRecord* node : RankNodesByHash(nodes, "call"))
+  for (const NodeRecord* node : RankNodesByHash(nodes, call_id))
     node_indexes.push_back(static_cast<int>(ToInteger(node->identity.id)));
   return node_indexes;
 }
@@ -197,18 +195,18 @@ class UnrevokedNodeTest : public ApiTest {
 };
 
 TEST_F(UnrevokedNodeTest, ReportsARecordingWhoseEventsWaitForMinutes) {
-  // Some of the calls have the failed node as their controller, and some as the node that delivers.
+  // The failed node delivers the events of some of the calls.
   constexpr int kCallCount = 20;
   world_.RunFor(3s);
   SetMonitorsPaused(true);
   cluster_.KillNode(1);
   size_t recording_count = 0;
   for (int index = 0; index < kCallCount; ++index) {
-    const HttpResponse response =
-        SendRequest({"POST", "/v1/recordings", "Bearer " + cluster_.GetEndpoints().keys.api_key,
-                     fmt::format(R"({{"call_id": "call-{}"}})", index)});
-    if (response.status != 200) continue;
-    const std::string id(json::parse(response.body).at("recording_id").as_string());
+    const CallId call_id = fmt::format("call-{}", index);
+    if (RankNodeIndexes(kNodeCount, call_id)[0] == 1) continue;
+    const std::string id(RequestJson("POST", "/v1/recordings", fmt::format(R"({{"call_id": "{}"}})", call_id))
+                             .at("recording_id")
+                             .as_string());
     RequestJson("POST", fmt::format("/v1/recordings/{}/stop", id));
     ++recording_count;
   }

@@ -1,4 +1,4 @@
-ronde_add_test(upgrade ronde_checker ronde_configuration ronde_fake_cluster)
+ronde_add_test(upgrade ronde_checker ronde_configuration ronde_fake_cluster ronde_migration)
 
 # A stand-in for the next release: `ronde` with one more field in every message and every nested struct.
 set(original "const size_t length = output.size() - offset;")

@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include "cluster/membership/membership_keys.h"
 #include "platform/files.h"
 #include "recording/catalog/catalog_format.h"
 #include "recording/reader/uploaded_segments.h"
@@ -125,6 +126,15 @@ TEST(RecordingRecordsTest, ReadsCopyOfRecordFromDisk) {
   world.RunFor(1s);
   const RecordCopy expected{kRecordingId, CreateRecordingRecord(), 0, MakeWallTime(1800001000001000)};
   EXPECT_EQ(Serialize(read.operator co_await().await_resume()->value()), Serialize(expected));
+}
+
+TEST(NodeRecordTest, ReadsNodeRecord) {
+  const NodeRecord expected{.identity = {NodeId{1}, Incarnation{7}},
+                            .zone = "zone-1",
+                            .peer_address = *SocketAddress::Parse("127.0.0.1:25201"),
+                            .public_url = "http://127.0.0.1:25001",
+                            .encoder_slots = 8};
+  EXPECT_EQ(*DecodeNodeRecord({GetNodeKey(NodeId{1}), ReadFixture("node_record.bin"), 7}), expected);
 }
 
 }  // namespace

@@ -256,9 +256,9 @@ Task<bool> MigrateNote(MigrationContext& context, legacy::MeetingNote note) {
     if (status) break;
     co_await context.WaitAfterError(status.GetError());
   }
-  // Before that, the call's webhook events must be migrated.
   response = co_await context.ExecuteTransaction(reads);
-  if (response.reads.at(kLegacyRecordingIndex).empty()) co_await MigrateCall(context, note.call_id);
+  const Result<CallRecord> record = DecodeCallReads(response);
+  if (record && record->head.recording) co_await MigrateCall(context, note.call_id);
   co_return true;
 }
 
