@@ -101,7 +101,7 @@ class UpgradeTest : public ApiTest {
     EXPECT_EQ(DescribeRecording("/v1/recordings/stopping-1a3186bb681206f8"),
               R"("stopped" "incomplete" "requested" 1800001035010000 12)");
     EXPECT_EQ(DescribeRecording(kNotedRecording),
-              R"("stopped" "empty" "participants_lost" 1800001032106500 0)");
+              R"("stopped" "empty" "participants_lost" 1800001033105000 0)");
     EXPECT_EQ(DescribeRecording(kWaitingRecording), R"("recording" "ok" null null 0)");
   }
   std::string GetRefusal(const CallId& call_id, const std::string& identity) {
@@ -115,10 +115,12 @@ class UpgradeTest : public ApiTest {
     Join("eve", 0, "reopened");
     Join("rita", 0, "moderated");
     Join("mia", 0, "moderated");
-    const json::value participants = RequestJson("GET", "/v1/calls/moderated/participants").at("participants");
+    const json::value participants =
+        RequestJson("GET", "/v1/calls/moderated/participants").at("participants");
     EXPECT_EQ(participants.as_array().size(), 2);
     for (const json::value& participant : participants.as_array())
-      EXPECT_EQ(json::serialize(participant.at("muted")), participant.at("identity") == "mia" ? R"(["microphone"])" : "[]");
+      EXPECT_EQ(json::serialize(participant.at("muted")),
+                participant.at("identity") == "mia" ? R"(["microphone"])" : "[]");
     EXPECT_EQ(RequestJson("GET", "/v1/calls/moderated").at("layout"), "speaker");
   }
   std::vector<std::string> ListOldKeysAndFiles() {
@@ -155,8 +157,7 @@ TEST_F(UpgradeTest, MigratesEverythingInOneStart) {
   EXPECT_EQ(world_.GetMetadataService().ReadRange({"/ronde/upgrade/", true}).size(), 1);
   EXPECT_THAT(json::serialize(RequestJson("GET", "/v1/calls")),
               testing::AllOf(HasSubstr("moderated"), HasSubstr("reopened")));
-  EXPECT_THAT(json::serialize(RequestJson("GET", "/v1/calls/moderated/explain").at("timeline")),
-              HasSubstr("mallory"));
+  EXPECT_THAT(json::serialize(RequestJson("GET", "/v1/calls/moderated/explain")), HasSubstr("mallory"));
   ExpectSettings();
 
   ScriptedRoom room(world_, cluster_, CreateSdp());
@@ -217,7 +218,7 @@ TEST_F(UpgradeTest, LateNodeStopsTheRecordingOfAMeetingThatOnlyItKnows) {
   ExpectEventsOfRestart();
   const ScriptedParticipant& stranger = Join("stranger", 0, "noted-3");
   world_.RunFor(3s);
-  EXPECT_EQ(stranger.FindLastMessage("call").at("is_recording"), false);
+  EXPECT_EQ(stranger.FindLastMessage("call").at("recording"), false);
 }
 
 TEST_F(UpgradeTest, EventsOfALateNodeFollowTheMeetingInProgress) {

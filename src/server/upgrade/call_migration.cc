@@ -189,6 +189,15 @@ bool ApplyNote(const legacy::MeetingNote& note, const RecordingId& recording_id,
     record.pending_stop = {note.last_occupied_time, note.last_occupied_time, StopReason::kParticipantsLost};
     has_changed = true;
   }
+  // Another node had an earlier version of the note.
+  WallTime* end_time = record.pending_stop ? &record.pending_stop->empty_time : nullptr;
+  if (record.stop_time) end_time = &*record.stop_time;
+  const StopReason reason = record.pending_stop ? record.pending_stop->reason : record.stop_reason;
+  if (end_time != nullptr && reason == StopReason::kParticipantsLost && record.ledgers.empty() &&
+      note.GetFirstTime() <= *end_time && *end_time < note.last_occupied_time) {
+    *end_time = note.last_occupied_time;
+    has_changed = true;
+  }
   const WallTime video_time = std::max(note.video_start_time.value_or(WallTime::max()), record.start_time);
   if (video_time >= record.video_start_time.value_or(WallTime::max())) return has_changed;
   record.video_start_time = video_time;

@@ -13,9 +13,9 @@ namespace {
 constexpr std::string_view kStateKey = "/ronde/upgrade/state";
 constexpr std::string_view kStepPrefix = "/ronde/upgrade/nodes/";
 // They hold indexes, fences and the dialogs of ended sessions.
-constexpr std::array<std::string_view, 7> kObsoletePrefixes = {
-    "created-calls/",         "pending-settings/", "recording-fences/",  "/ronde/room-records/v1/",
-    "/ronde/room-owners/v1/", "/ronde/rooms/v1/",  "/ronde/write-backs/"};
+constexpr std::array<std::string_view, 8> kObsoletePrefixes = {
+    "created-calls/",         "pending-settings/", "recording-fences/",   "/ronde/room-records/v1/",
+    "/ronde/room-owners/v1/", "/ronde/rooms/v1/",  "/ronde/write-backs/", "/ronde/quorum-sizes/"};
 
 // A step waits this long for a known node that has not started, and the second time for one that runs.
 constexpr TimeDelta kAbsentNodeTimeout = 30s;
