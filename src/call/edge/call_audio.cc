@@ -35,8 +35,6 @@ void CallAudio::ApplyState(const CallState& state) {
   locations.push_back(location_);
   subscriptions_.SetLocations(locations);
   if (!speech_sink_) return;
-  // A new controller may still be looking for the recording.
-  if (state.recording_id.has_value() && !state.recording_id) return speech_sink_->AwaitRecording();
   speech_sink_->SetRecording(state.recording_id);
 }
 
