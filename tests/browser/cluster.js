@@ -104,6 +104,11 @@ export class Cluster {
       .map(Number);
   }
 
+  signalEtcd(signal) {
+    const isEtcd = (processId) => readFileSync(`/proc/${processId}/comm`, "utf8") === "etcd\n";
+    for (const processId of this.listProcessIds().filter(isEtcd)) process.kill(processId, signal);
+  }
+
   signalNode(nodeId, signal) {
     const isNode = (processId) =>
       readFileSync(`/proc/${processId}/cmdline`, "utf8").includes(`/node-${nodeId}.toml`);

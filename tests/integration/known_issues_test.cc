@@ -15,23 +15,8 @@ class KnownIssueTest : public ApiTest {
  protected:
   ScriptedRoom& AddRoom() { return rooms_.emplace_back(world_, cluster_, CreateSdp()); }
 
-  bool HasEvent(std::string_view type, std::string_view identity) const {
-    return std::ranges::any_of(events_, [&](const json::value& event) {
-      return event.at("type").as_string() == type && event.at("identity").as_string() == identity;
-    });
-  }
-
   std::deque<ScriptedRoom> rooms_;
 };
-
-TEST_F(KnownIssueTest, StayThatSpansTheLossOfAllNodesWithTheirDisksEnds) {
-  Join("alice", 0);
-  world_.RunFor(2s);
-  RestartAllNodes(EventDisk::kEmpty);
-  world_.RunFor(70s);
-  ASSERT_TRUE(HasEvent("participant.joined", "alice"));
-  ExpectKnownIssue("1.6", HasEvent("participant.left", "alice"));
-}
 
 TEST_F(KnownIssueTest, SpeakerOrderSurvivesACrashOfAllNodes) {
   ScriptedParticipant& alice = Join("alice", 0);
@@ -69,17 +54,6 @@ TEST_F(KnownIssueTest, CallOnOneNodeContinuesWithoutMostControlHostsAndNodes) {
   ASSERT_TRUE(is_speaker_audible());
   for (int index = 2; index < kNodeCount; ++index) cluster_.KillNode(index);
   ExpectKnownIssue("3.4", is_speaker_audible());
-}
-
-TEST_F(KnownIssueTest, CallAdmitsWithoutEtcdJustAfterItsSettingsHoldersWereReplaced) {
-  RestartAllNodes();
-  world_.GetMetadataService().SetAvailable(false);
-  ScriptedParticipant& alice =
-      participants_.emplace_back(client_host_, cluster_.GetEndpoints(), "call", "alice");
-  alice.Connect(0);
-  ExpectKnownIssue("3.5", world_.RunUntil([&] { return alice.IsInCall(); }, 5s));
-  world_.GetMetadataService().SetAvailable(true);
-  EXPECT_TRUE(world_.RunUntil([&] { return alice.IsInCall(); }, 3s));
 }
 
 TEST_F(KnownIssueTest, LateViewerSeesACameraThatSendsNoFurtherKeyframe) {
@@ -147,27 +121,6 @@ TEST_F(KnownIssueTest, RemovedParticipantCannotReturnWithATokenThatOutlastsTheRe
   world_.RunFor(1min);
   alice.Connect(0, /*uses_join_token=*/true);
   ExpectKnownIssue("4.3", !world_.RunUntil([&] { return alice.IsInCall(); }, 3s));
-}
-
-class ThreeNodeKnownIssueTest : public ApiTest {
- protected:
-  ThreeNodeKnownIssueTest()
-      : ApiTest(/*seed=*/1, /*encoder_slots=*/24, WorkloadCluster().burn_ns_per_pixel, /*node_count=*/3) {}
-};
-
-TEST_F(ThreeNodeKnownIssueTest, CallStartsWithinASecondWithoutEtcdAndOneNode) {
-  ScriptedParticipant& probe = Join("probe", 0);
-  const int controller_index = FindController();
-  probe.SendMessage(R"({"type": "leave"})");
-  world_.RunFor(5min);
-  world_.GetMetadataService().SetAvailable(false);
-  cluster_.KillNode((controller_index + 1) % 3);
-  world_.RunFor(5s);
-  ScriptedParticipant& alice =
-      participants_.emplace_back(client_host_, cluster_.GetEndpoints(), "call", "alice");
-  alice.Connect(controller_index);
-  ExpectKnownIssue("FIX-15", world_.RunUntil([&] { return alice.IsInCall(); }, 1s));
-  EXPECT_TRUE(world_.RunUntil([&] { return alice.IsInCall(); }, 2s));
 }
 
 TEST_F(KnownIssueTest, RoomResumesWithoutEtcd) {

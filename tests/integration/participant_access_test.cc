@@ -187,10 +187,19 @@ TEST_F(ParticipantAccessTest, RefusedAttemptDoesNotExtendAccess) {
   ScriptedParticipant& rejoin =
       JoinWithClaims({.identity = "guest", .expiry_time = expiry_time}, (controller_index + 2) % kNodeCount);
   EXPECT_EQ(WaitForEviction(rejoin), "removed");
-  EXPECT_EQ(GetTokenExpiryTime(rejoin), expiry_time);
-  rejoin.Connect((controller_index + 3) % kNodeCount);
-  EXPECT_EQ(WaitForEviction(rejoin), "removed");
-  EXPECT_EQ(GetTokenExpiryTime(rejoin), expiry_time);
+  EXPECT_EQ(rejoin.GetResumeToken(), "");
+  const WallTime resume_expiry_time = GetTokenExpiryTime(guest);
+  // An admitted connection would now get a new token.
+  for (int number = 1;; ++number) {
+    simulation::SimulatedHost* host =
+        world_.FindHost(*SocketAddress::Parse(fmt::format("10.0.0.{}:1", number)));
+    if (host == nullptr) break;
+    host->StepWallClock(kResumeTokenLifetime / 2);
+  }
+  world_.RunFor(1min);
+  guest.Connect((controller_index + 3) % kNodeCount);
+  EXPECT_EQ(WaitForEviction(guest), "removed");
+  EXPECT_EQ(GetTokenExpiryTime(guest), resume_expiry_time);
 }
 
 TEST_F(ParticipantAccessTest, RemovedIdentityReceivesNoDataWhileItsJoinIsChecked) {

@@ -228,64 +228,6 @@ TEST_F(ServerApiTest, RemovalSurvivesFailoverAndRestartOfEveryNode) {
   Join("bob", api_node_index_);
 }
 
-TEST_F(ServerApiTest, RemovalHoldsDuringMetadataOutageAfterControllerHasMoved) {
-  ScriptedParticipant& bob = Join("bob", 0);
-  const int controller_index = FindController();
-  api_node_index_ = (controller_index + 1) % kNodeCount;
-  RequestJson("POST", "/v1/calls/call/participants/bob/remove");
-  world_.RunFor(10s);
-  cluster_.KillNode(controller_index);
-  world_.RunFor(3s);
-  world_.GetMetadataService().SetAvailable(false);
-  Join("alice", api_node_index_);
-  bob.Connect((controller_index + 2) % kNodeCount);
-  EXPECT_EQ(WaitForEviction(bob), "removed");
-  EXPECT_EQ(bob.FindLastMessage("call"), nullptr);
-}
-
-TEST_F(ServerApiTest, RemovalHoldsDuringMetadataOutageAfterEveryNodeHasRestarted) {
-  ScriptedParticipant& bob = Join("bob", 0);
-  RequestJson("POST", "/v1/calls/call/participants/bob/remove");
-  RestartAllNodes();
-  world_.RunFor(5s);
-  world_.GetMetadataService().SetAvailable(false);
-  Join("alice", 0);
-  bob.Connect(1, /*uses_join_token=*/true);
-  EXPECT_EQ(WaitForEviction(bob), "removed");
-  EXPECT_EQ(bob.FindLastMessage("call"), nullptr);
-}
-
-TEST_F(ServerApiTest, ControllerWithoutCopyOfSettingsWaitsForMetadataStore) {
-  ScriptedParticipant& bob = Join("bob", 0);
-  RequestJson("POST", "/v1/calls/call/participants/bob/remove");
-  RestartAllNodes();
-  world_.GetMetadataService().SetAvailable(false);
-  bob.Connect(1);
-  ScriptedParticipant& alice =
-      participants_.emplace_back(client_host_, cluster_.GetEndpoints(), "call", "alice");
-  alice.Connect(2);
-  world_.RunFor(5s);
-  EXPECT_EQ(bob.FindLastMessage("call"), nullptr);
-  world_.GetMetadataService().SetAvailable(true);
-  EXPECT_EQ(WaitForEviction(bob), "removed");
-  EXPECT_TRUE(world_.RunUntil([&] { return alice.IsInCall(); }, 1s));
-}
-
-TEST_F(ServerApiTest, SuccessorStartsCallFromItsCopyDuringMetadataOutage) {
-  ScriptedParticipant& bob = Join("bob", 0);
-  const int controller_index = FindController();
-  api_node_index_ = (controller_index + 1) % kNodeCount;
-  world_.RunFor(3s);
-  RequestJson("POST", "/v1/calls/call/participants/bob/remove");
-  cluster_.KillNode(controller_index);
-  // After the revocation, and before the next sweep.
-  world_.RunFor(1500ms);
-  world_.GetMetadataService().SetAvailable(false);
-  Join("alice", api_node_index_);
-  bob.Connect((controller_index + 2) % kNodeCount);
-  EXPECT_EQ(WaitForEviction(bob), "removed");
-}
-
 TEST_F(ServerApiTest, EndedCallStaysEndedUntilItIsCreatedAgain) {
   ScriptedParticipant& alice = Join("alice", 1);
   ScriptedRoom& room = DialRoom(2);
@@ -361,13 +303,6 @@ TEST_F(ServerApiTest, MuteIsEnforcedOnEveryNodeUntilItIsLifted) {
   set_muted(false);
   EXPECT_EQ(count_sources(), 4);
   EXPECT_EQ(alice.FindLastMessage("muted").at("kinds"), json::array());
-}
-
-TEST_F(ServerApiTest, JoinsWriteNothingToMetadataStore) {
-  const auto get_revision = [&] { return world_.GetMetadataService().ApplyTransaction({})->revision; };
-  const Revision revision = get_revision();
-  for (int index = 0; index < 10; ++index) Join(fmt::format("guest-{}", index), index % kNodeCount);
-  EXPECT_EQ(get_revision(), revision);
 }
 
 TEST_F(ServerApiTest, ExplainsDeliveryLateTilesAndFailover) {

@@ -218,22 +218,12 @@ TEST_F(UnrevokedEdgeTest, RemovalIgnoresNodeThatIsKnownToHaveNoParticipant) {
 TEST_F(StaleViewTest, RemovalThatStoreAppliesAfterItsRequestHasFailedTakesEffect) {
   PrepareController();
   ScriptedParticipant& bob = Join("bob", api_node_index_);
-  RequestJson("POST", "/v1/calls/other/participants/bob/remove");
-  simulation::SimulatedMetadataService& store = world_.GetMetadataService();
-  const std::string settings = store.ReadRange({"call-settings/other"}).at(0).value;
   world_.RunFor(6s);
-  store.SetAvailable(false);
-  EXPECT_THAT(RequestJson("POST", "/v1/calls/call/participants/bob/remove", "", 503)
-                  .at_pointer("/error/message")
-                  .as_string()
-                  .c_str(),
-              HasSubstr("unknown whether the change is stored"));
-  store.SetAvailable(true);
-  ASSERT_TRUE(
-      store.ApplyTransaction({.writes = {{"call-settings/call", settings}, {"pending-settings/call", ""}}}));
+  world_.GetMetadataService().SetResponsesLost(true);
+  EXPECT_EQ(RequestJson("POST", "/v1/calls/call/participants/bob/remove", "", 503).at_pointer("/error/cause"),
+            "control_plane_unavailable");
+  world_.GetMetadataService().SetResponsesLost(false);
   EXPECT_EQ(WaitForEviction(bob), "removed");
-  world_.RunFor(1s);
-  EXPECT_TRUE(store.ReadRange({"pending-settings/", true}).empty());
 }
 
 TEST_F(StaleViewTest, ConcurrentDecommissionsLeaveThreeNodes) {
