@@ -482,11 +482,16 @@ TEST_F(RefusedJoinTest, JoinWithoutEtcdIsNoMeetingAlsoIfItsEdgeCrashes) {
 }
 
 TEST_F(RefusedJoinTest, CommittedJoinWhoseClientWasRefusedIsNoMeeting) {
-  GetMetadata().SetResponsesLost(true);
-  ExpectRefusedJoin("alice", edge_index_);
-  ASSERT_EQ(GetMetadata().ReadRange({GetSessionPrefix("call"), true}).size(), 1);
+  ScriptedParticipant& alice =
+      participants_.emplace_back(client_host_, cluster_.GetEndpoints(), "call", "alice");
+  alice.Connect(edge_index_);
+  ASSERT_TRUE(world_.RunUntil(
+      [&] { return !GetMetadata().ReadRange({GetSessionPrefix("call"), true}).empty(); }, 1s));
+  GetMetadata().SetAvailable(false);
+  cluster_.KillNode(controller_index_);
   world_.RunFor(20s);
-  GetMetadata().SetResponsesLost(false);
+  EXPECT_EQ(alice.FindLastMessage("error").at("cause"), "control_plane_unavailable");
+  GetMetadata().SetAvailable(true);
   EXPECT_TRUE(IsNextMeetingRecorded());
   EXPECT_EQ(CountEvents("alice"), 2);
 }

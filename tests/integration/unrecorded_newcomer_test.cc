@@ -2,7 +2,6 @@
 // except while a join is committed.
 
 #include "base/auth/tokens.h"
-#include "testing/known_issue.h"
 #include "tests/integration/api_test_support.h"
 
 namespace ronde::tools {
@@ -77,6 +76,14 @@ class UnrecordedNewcomerTest : public ApiTest {
     return participant;
   }
 
+  void ExpectRefusedJoin() {
+    ScriptedParticipant& participant =
+        participants_.emplace_back(client_host_, cluster_.GetEndpoints(), "call", "newcomer");
+    participant.Connect(edge_index_);
+    world_.RunFor(1s);
+    EXPECT_EQ(participant.FindLastMessage("error").at("cause"), "control_plane_unavailable");
+  }
+
   static bool IsToldOfRecording(const ScriptedParticipant& participant) {
     return participant.FindLastMessage("call").at("recording").as_bool();
   }
@@ -101,6 +108,17 @@ class UnrecordedNewcomerTest : public ApiTest {
     world_.RunFor(8s);
     const boost::json::value recording = RequestJson("GET", recording_path_);
     return is_recorded || (!message.at("recording_fault").is_null() && recording.at("health") != "ok");
+  }
+
+  // No composite can start without etcd.
+  void ExpectReportedGap(const ScriptedParticipant& participant) {
+    world_.RunFor(5s);
+    EXPECT_EQ(participant.FindLastMessage("call").at("recording_fault"), "no_encoder");
+    world_.GetMetadataService().SetAvailable(true);
+    world_.RunFor(8s);
+    const boost::json::value recording = RequestJson("GET", recording_path_);
+    EXPECT_EQ(recording.at("health"), "incomplete");
+    EXPECT_EQ(recording.at("gaps").as_array().back().at("reason"), "no_encoder");
   }
 
   std::string recording_path_;
@@ -170,10 +188,11 @@ TEST_F(UnrecordedNewcomerTest, IsNeverToldOfTheRecording) {
   EXPECT_TRUE(newcomer.IsInCall());
 }
 
-TEST_F(UnrecordedNewcomerTest, DoesNotInterruptRecordingOfResumedMeeting) {
+TEST_F(UnrecordedNewcomerTest, RefusedJoinDoesNotInterruptRecordingOfResumedMeeting) {
   ScriptedParticipant& alice = participants_.back();
-  world_.RunFor(6s);
-  JoinBetweenOutages("newcomer");
+  ExpireControllerLease();
+  world_.RunFor(5s);
+  ExpectRefusedJoin();
   world_.RunFor(1s);
   alice.Connect(edge_index_);
   world_.RunFor(1s);
@@ -183,11 +202,11 @@ TEST_F(UnrecordedNewcomerTest, DoesNotInterruptRecordingOfResumedMeeting) {
   EXPECT_EQ(RequestJson("GET", recording_path_).at("health"), "ok");
 }
 
-TEST_F(UnrecordedNewcomerTest, IsOmittedFromRecordingThatResumesUnderControllerWithLease) {
+TEST_F(UnrecordedNewcomerTest, RecordingResumesAfter100SecondsUnderControllerWithLease) {
   ScriptedParticipant& alice = participants_.back();
   world_.RunFor(8s);
   const WallTime join_time = client_host_.GetWallTime();
-  EXPECT_EQ(CountRecordedPackets(JoinBetweenOutages("newcomer")), 0);
+  ExpectRefusedJoin();
   world_.RunFor(100s);
   const WallTime resume_time = client_host_.GetWallTime();
   alice.Connect(controller_index_);
@@ -211,19 +230,19 @@ TEST_F(UnrecordedNewcomerTest, SuspendedWriterFinishesWhenEtcdReturns) {
   EXPECT_TRUE(RequestJson("GET", recording_path_).at("writer_node").is_null());
 }
 
-TEST_F(UnrecordedNewcomerTest, KeepsWriterSuspendedWhileItViewsTheComposite) {
-  ScriptedParticipant& alice = participants_.back();
+TEST_F(UnrecordedNewcomerTest, IsNotRecordedWhileItViewsTheComposite) {
   world_.RunFor(8s);
-  JoinBetweenOutages("newcomer").SendMessage(R"({"type": "view", "view": {"layout": "composite"}})");
-  world_.RunFor(15s);
-  alice.Connect(edge_index_);
-  world_.RunFor(1s);
-  EXPECT_EQ(CountRecordedPackets(alice), 50);
-  world_.RunFor(15s);
-  EXPECT_EQ(alice.FindLastMessage("call").at("recording_fault"), nullptr);
+  ScriptedParticipant& newcomer = JoinBetweenOutages("newcomer");
+  world_.GetMetadataService().SetAvailable(true);
+  newcomer.SendMessage(R"({"type": "view", "view": {"layout": "composite"}})");
+  world_.RunFor(5s);
+  const boost::json::value segments = RequestJson("GET", recording_path_).at("segments");
+  EXPECT_EQ(CountRecordedPackets(newcomer), 0);
+  world_.RunFor(10s);
+  EXPECT_EQ(RequestJson("GET", recording_path_).at("segments"), segments);
 }
 
-TEST_F(UnrecordedNewcomerTest, ResumedMeetingIsRecordedIfEtcdFailsAfterCompositeHasStopped) {
+TEST_F(UnrecordedNewcomerTest, ResumedMeetingHasAGapAndAFaultIfEtcdFailsAfterCompositeHasStopped) {
   ScriptedParticipant& alice = participants_.back();
   world_.GetMetadataService().SetAvailable(true);
   world_.RunFor(8s);
@@ -231,9 +250,7 @@ TEST_F(UnrecordedNewcomerTest, ResumedMeetingIsRecordedIfEtcdFailsAfterComposite
   world_.RunFor(15s);
   world_.GetMetadataService().SetAvailable(false);
   alice.Connect(edge_index_);
-  world_.RunFor(1s);
-  ExpectKnownIssue("FIX-61", IsSpeechSaved(alice));
-  EXPECT_TRUE(IsSpeechRecordedOrLossReported(alice));
+  ExpectReportedGap(alice);
 }
 
 TEST_F(UnrecordedNewcomerTest, ResumedMeetingIsRecordedAfterIdleTimeoutOfComposite) {
@@ -242,7 +259,7 @@ TEST_F(UnrecordedNewcomerTest, ResumedMeetingIsRecordedAfterIdleTimeoutOfComposi
   world_.RunFor(30s);
   alice.Connect(edge_index_);
   world_.RunFor(1s);
-  ExpectKnownIssue("FIX-61", IsSpeechSaved(alice));
+  EXPECT_TRUE(IsSpeechSaved(alice));
   EXPECT_TRUE(IsSpeechRecordedOrLossReported(alice));
 }
 
@@ -256,9 +273,12 @@ TEST_F(RejoinedMeetingTest, IsRecordedOrReportedUnderControllerWithLease) {
   EXPECT_TRUE(IsSpeechRecordedOrLossReported(JoinBetweenOutages("alice")));
 }
 
-TEST_F(RejoinedMeetingTest, IsRecordedWithoutEtcd) {
+TEST_F(RejoinedMeetingTest, IsRefusedWithoutEtcd) {
   world_.RunFor(3s);
-  ExpectKnownIssue("FIX-61", IsSpeechSaved(JoinBetweenOutages("alice")));
+  ExpectRefusedJoin();
+  world_.GetMetadataService().SetAvailable(true);
+  world_.RunFor(10s);
+  EXPECT_EQ(RequestJson("GET", recording_path_).at("health"), "ok");
 }
 
 TEST_F(RejoinedMeetingTest, IsRecordedOrReportedUnderControllerWithoutLease) {

@@ -143,6 +143,11 @@ EdgeReportResponse CallController::ApplyReport(NodeIdentity edge_node, EdgeRepor
     ScheduleUpdate();
     response.rejoins = ListRejoins(report);
   }
+  // The edge must not admit a participant under an earlier state that names a recording.
+  const bool may_name_recording =
+      report.previous_state ? report.previous_state->recording_id.has_value() : report.state_version != 0;
+  if (may_name_recording && !coordinator_.IsRecorded() && (state_.version == 0 || is_adoption_pending_))
+    UpdateState();
   if (state_.version != 0 && state_.version != report.state_version && !is_adoption_pending_)
     response.state = state_;
   return response;
@@ -368,10 +373,15 @@ void CallController::UpdateState() {
   if (is_composite_recorded_ && !is_recorded && monitor.GetRecordingId() &&
       !context_.membership.HasAuthority())
     renditions_.StopRendition(kMainComposite, coordinator_.MayMeetingResume());
-  if (context_.membership.HasLease()) {
+  // Nothing starts for an empty call. What runs stays for the moment in which a participant changes its edge.
+  const bool is_idle = roster_.GetParticipantCount() == 0 &&
+                       std::ranges::none_of(renditions_.ListStatuses(), [](const RenditionStatus& status) {
+                         return status.location.has_value();
+                       });
+  if (context_.membership.HasLease() && !is_idle) {
     renditions_.ApplyDemand(ComputeDemand(state));
     is_composite_recorded_ = is_recorded;
-  } else if (is_recorded && monitor.FindSuspendedWriter()) {
+  } else if (is_recorded && !is_idle && monitor.FindSuspendedWriter()) {
     renditions_.ResumeRecording(ComputeDemand(state));
     is_composite_recorded_ = true;
   }

@@ -84,7 +84,10 @@ CallCoordinator::Verdict CallCoordinator::JudgeSession(const Participant& partic
   const SessionRecord* session = record->FindSession(participant.id);
   if (session == nullptr || session->number != participant.session_number || record->head.end_sequence != 0)
     return Verdict::kEnded;
-  return session->timeout ? Verdict::kDeferred : Verdict::kAccepted;
+  const std::optional<RecordingIntent>& recording = record->head.recording;
+  const bool is_from_earlier_meeting =
+      session->timeout && recording && recording->IsBound() && !recording->Includes(*session);
+  return is_from_earlier_meeting ? Verdict::kDeferred : Verdict::kAccepted;
 }
 
 void CallCoordinator::HandleConnection(const Participant& participant, std::optional<TimeDelta> loss_age) {

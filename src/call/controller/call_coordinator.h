@@ -15,7 +15,7 @@ class CallCoordinator {
  public:
   enum class Verdict : uint8_t {
     kAccepted,
-    kDeferred,  // Its session had timed out, and its return is not committed yet.
+    kDeferred,  // It returns to a call that records a later meeting, which takes a commit.
     kEnded,
   };
   template <typename T>

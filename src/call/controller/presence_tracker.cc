@@ -14,6 +14,11 @@ constexpr TimeDelta kSilentReportTimeout = 3s;
 // A longer interval between two runs of the maintenance is a pause of this process.
 constexpr TimeDelta kMaxMaintenanceInterval = 2s;
 
+bool HasTimeout(const CallRecord& record, ParticipantId participant_id, uint64_t sequence) {
+  const SessionRecord* session = record.FindSession(participant_id);
+  return session != nullptr && session->timeout && session->timeout->sequence == sequence;
+}
+
 }  // namespace
 
 WallTime PresenceTracker::ToWallTime(Timestamp time) const {
@@ -28,7 +33,6 @@ void PresenceTracker::HandleRecord(const CallRecord& record, const CallChanges* 
   const Timestamp now = context_.scheduler.GetNow();
   if (changes != nullptr) {
     for (const auto& [participant_id, session] : changes->sessions) {
-      if (!session || !session->timeout) resumed_ids_.erase(participant_id);
       if (session) {
         entries_.try_emplace(participant_id, Entry{.report_time = now});
       } else {
@@ -39,10 +43,6 @@ void PresenceTracker::HandleRecord(const CallRecord& record, const CallChanges* 
     return;
   }
   std::erase_if(entries_, [&](const auto& entry) { return record.FindSession(entry.first) == nullptr; });
-  std::erase_if(resumed_ids_, [&](ParticipantId participant_id) {
-    const SessionRecord* session = record.FindSession(participant_id);
-    return session == nullptr || !session->timeout;
-  });
   for (const auto& [participant_id, session] : record.GetSessions()) {
     const Timestamp time = session.timeout ? ToPastTimestamp(session.timeout->loss_time) : now;
     entries_.try_emplace(participant_id, Entry{.report_time = time, .presence = {time, !session.timeout}});
@@ -58,7 +58,9 @@ bool PresenceTracker::HandleConnection(const CallRecord& record, const Participa
     entry.presence.loss_time = GetPresence(participant.id).loss_time.value_or(time);
   } else {
     entry.presence = {loss_age ? std::optional(time) : std::nullopt};
-    if (record.FindSession(participant.id)->timeout && !loss_age) resumed_ids_.insert(participant.id);
+    if (const std::optional<SessionTimeout>& timeout = record.FindSession(participant.id)->timeout;
+        timeout && !loss_age)
+      resumed_timeouts_[participant.id] = timeout->sequence;
   }
   entry.edge_node = participant.edge_node;
   entry.generation = participant.generation;
@@ -107,6 +109,8 @@ void PresenceTracker::RunMaintenance(const CallRecord& record) {
       !context_.membership.HasAuthority())
     listening_start_time_ = now;
   std::erase_if(leaves_, [&](const auto& entry) { return record.FindSession(entry.first) == nullptr; });
+  std::erase_if(resumed_timeouts_,
+                [&](const auto& entry) { return !HasTimeout(record, entry.first, entry.second); });
   timed_out_ids_.clear();
   for (const auto& [participant_id, entry] : entries_) {
     if (HasTimedOut(entry) &&
@@ -117,9 +121,8 @@ void PresenceTracker::RunMaintenance(const CallRecord& record) {
 
 void PresenceTracker::ListDueCommands(const CallRecord& record, std::vector<CallCommand>& commands) const {
   const auto has_capacity = [&] { return commands.size() < CallStore::kMaxDueCount; };
-  for (const ParticipantId participant_id : resumed_ids_) {
-    const SessionRecord* session = record.FindSession(participant_id);
-    if (session != nullptr && session->timeout && has_capacity() && !HasTimedOut(entries_.at(participant_id)))
+  for (const auto& [participant_id, sequence] : resumed_timeouts_) {
+    if (HasTimeout(record, participant_id, sequence) && has_capacity())
       commands.push_back({ResumeSession{participant_id}});
   }
   std::vector<LeaveCall> leaves;

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 
 #include "call/controller/controller_context.h"
 #include "call/protocol/session_messages.h"
@@ -61,8 +60,8 @@ class PresenceTracker {
   const ControllerContext& context_;
   std::map<ParticipantId, Entry> entries_;
   std::map<ParticipantId, LeaveCall> leaves_;
-  // These had timed out when they were reported.
-  std::set<ParticipantId> resumed_ids_;
+  // The sessions that were reported after a timeout, with the sequence number of that timeout.
+  std::map<ParticipantId, uint64_t> resumed_timeouts_;
   // As of the last maintenance: those that have timed out, or have since lost the right to resume.
   std::vector<ParticipantId> timed_out_ids_;
   Timestamp listening_start_time_ = context_.scheduler.GetNow();

@@ -50,7 +50,7 @@ void RecordedMeeting::HandleConnectedSession(const CallRecord& record, const Ses
 // outage of any length.
 void RecordedMeeting::RunMaintenance(const CallRecord& record) {
   // The edges have reported what became of each session.
-  if (takeover_ && !record.head.recording->exclusion &&
+  if (takeover_ && !record.head.recording->exclusion.value_or(Exclusion()).is_rejoin &&
       std::ranges::none_of(record.GetSessions(), [this](const auto& entry) {
         return presence_.GetPresence(entry.first).is_inherited;
       }))
@@ -63,7 +63,8 @@ void RecordedMeeting::RunMaintenance(const CallRecord& record) {
                    if (!activity || !takeover_) return;
                    // A composite without a controller records frozen tiles until it stops by itself.
                    takeover_->activity_time =
-                       std::max(takeover_->activity_time, std::min(activity->time, takeover_->time));
+                       std::max(takeover_->activity_time,
+                                std::min(activity->time + kActivityTolerance, takeover_->time));
                    takeover_->is_activity_read = !activity->is_lower_bound;
                    on_changed_();
                  });
@@ -75,7 +76,7 @@ bool RecordedMeeting::HasContinued(const RecordingIntent& recording) const {
   if (!takeover_ || takeover_->recording_id != recording.id || !recording.exclusion) return false;
   const TimeDelta delay = recording.exclusion->join_time - takeover_->activity_time;
   return delay >= -kMaxClockError &&
-         delay <= (recording.exclusion->is_rejoin ? kRejoinTimeout : kResumeGracePeriod) + kActivityTolerance;
+         delay <= (recording.exclusion->is_rejoin ? kRejoinTimeout : kResumeGracePeriod);
 }
 
 bool RecordedMeeting::IsRecorded(const CallRecord& record) const {

@@ -31,7 +31,7 @@ struct EdgeReportResponse {
   // Set if the edge's settings are older.
   std::optional<CallSettings> settings;
   // Connections that must wait: a handover of a participant whose current edge may not have reported yet, and
-  // a session whose return after a timeout is not committed yet.
+  // a session whose return must be committed first.
   ConnectionGenerations deferred_generations;
   std::vector<Rejoin> rejoins;
 

@@ -102,14 +102,17 @@ void SessionLink::SendLeaves() {
   for (size_t index = 0; index < std::min(leaves_.size(), kMaxLeavesPerRequest); ++index)
     request.departures.push_back(DescribeLeave(leaves_[index]));
   is_leave_in_flight_ = true;
-  messenger_.Call(SelectController(membership_, call_id_).id, request, kControlLaneLifetime,
-                  guard_.Bind([this, count = std::ssize(request.departures)](const Status& status) {
-                    is_leave_in_flight_ = false;
-                    if (!status) return leave_timer_.StartAfter(leave_backoff_.TakeDelay(scheduler_));
-                    leave_backoff_.Reset();
-                    leaves_.erase(leaves_.begin(), leaves_.begin() + count);
-                    if (!leaves_.empty()) SendLeaves();
-                  }));
+  const NodeIdentity controller = SelectController(membership_, call_id_);
+  messenger_.Call(
+      controller.id, request, kControlLaneLifetime,
+      guard_.Bind([this, controller, count = std::ssize(request.departures)](const Status& status) {
+        is_leave_in_flight_ = false;
+        if (!status && SelectController(membership_, call_id_) != controller) return SendLeaves();
+        if (!status) return leave_timer_.StartAfter(leave_backoff_.TakeDelay(scheduler_));
+        leave_backoff_.Reset();
+        leaves_.erase(leaves_.begin(), leaves_.begin() + count);
+        if (!leaves_.empty()) SendLeaves();
+      }));
 }
 
 }  // namespace ronde
