@@ -1,7 +1,7 @@
 // Starts a cluster on the etcd keys and disks that a simulated cluster of release 0.2.1 has left. Its
 // receiver had been down for 10 s, and etcd for 4 s. Node 4 had failed long before, during a meeting that has
 // ended since. The expected events and stop times are those of release 0.2.1 after a restart on the same
-// data.
+// data, except that the newest copy of a meeting note decides, where 0.2.1 took the first.
 
 #include <fmt/format.h>
 

@@ -29,7 +29,7 @@ class WebhookBacklogTest : public ApiTest {
                               .number = number,
                               .time = client_host_.GetWallTime() - age,
                               .participant_id = ParticipantId{number},
-                              .identity = std::string(100, 'a')});
+                              .identity = std::string(identity_size_, 'a')});
     }
     ASSERT_TRUE(world_.GetMetadataService().ApplyTransaction(
         {.writes = {{GetOutboxKey(call_id, number), OutboxFormat::Encode(entry)}}}));
@@ -88,6 +88,7 @@ class WebhookBacklogTest : public ApiTest {
   }
 
   std::map<CallId, uint64_t> event_counts_;
+  size_t identity_size_ = 100;
 };
 
 TEST_F(WebhookBacklogTest, LeavesEtcdAndOutlastsAllNodesAndTwoDisks) {
@@ -112,6 +113,17 @@ TEST_F(WebhookBacklogTest, LeavesEtcdAndOutlastsAllNodesAndTwoDisks) {
     for (const auto& [name, data] : cluster_.GetNodeHost(index).GetDisk().TakeSnapshot())
       EXPECT_FALSE(name.starts_with(kArchiveCallId)) << name;
   }
+}
+
+TEST_F(WebhookBacklogTest, ExceedsAMessageInEtcdWhileTooFewNodesCanStoreAPage) {
+  for (const int index : {2, 3, 4}) cluster_.KillNode(index);
+  identity_size_ = 10'000;
+  for (int index = 0; index < 100; ++index) AddEntry("call", 10);
+  for (const int index : {0, 1}) ASSERT_TRUE(cluster_.RestartNode(index, EventDisk::kKept));
+  world_.RunFor(10s);
+  ASSERT_GT(MeasureOutbox(), 8 << 20);
+  DeliverBacklog();
+  ExpectEveryEvent();
 }
 
 TEST_F(WebhookBacklogTest, CallWithUnreadableEntryBlocksNoOtherOfItsPage) {

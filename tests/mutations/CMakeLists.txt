@@ -50,8 +50,8 @@ add_mutation_test(
   meeting_note integration_test ArmedRecordingTest.MeetingDuringMetadataOutageCountsAfterLossOfItsNode
   call/protocol/meeting_note.cc "kOtherHolderCount = 4" "kOtherHolderCount = 0")
 add_mutation_test(
-  webhook_copies integration_test WebhookTest.SuccessorDeliversQueueAndEndOfCallThatHadOneNode
-  gateway/webhook/event_owner.cc "rank <= kBackupCount" "false")
+  webhook_acknowledgement integration_test WebhookTest.SuccessorDeliversQueueAndEndOfCallThatHadOneNode
+  gateway/webhook/outbox_shard.cc "if (status) deleter.AddKeys" "deleter.AddKeys")
 add_mutation_test(
   store_epoch_check recording_service_test
   RecordingFaultTest.StoresRejectAppendsFromStaleWriterThatKeepsItsLease recording/store/segment_store.cc

@@ -11,6 +11,16 @@ namespace {
 // so a stream of registrations takes at most a quarter of it, and each response carries more changes instead.
 constexpr TimeDelta kAnnouncementIntervalPerPoll = 100us;
 constexpr size_t kMaxPollCount = 20'000;
+// Half of the limit of a message.
+constexpr size_t kMaxChangesSize = 4 << 20;
+
+Result<ProxyWatchResponse> CreateWatchResponse(std::string cluster_generation, MetadataChanges changes) {
+  size_t size = 0;
+  for (const MetadataEntry& entry : changes.updated) size += entry.key.size() + entry.value.size();
+  for (const std::string& key : changes.deleted_keys) size += key.size();
+  if (size <= kMaxChangesSize) return ProxyWatchResponse{std::move(cluster_generation), std::move(changes)};
+  return Error{ErrorCode::kResourceExhausted, fmt::format("the watch has changes of size={}", size)};
+}
 
 // etcd would refuse the whole batch for these.
 Status ValidateTransaction(const MetadataTransaction& transaction) {
@@ -98,7 +108,7 @@ void MetadataProxy::PollChanges(ProxyWatchRequest request, WatchCallback callbac
 
 void MetadataProxy::AnswerPoll(Poll poll) {
   if (std::optional<MetadataChanges> changes = FindChanges(poll.request))
-    return poll.callback(ProxyWatchResponse{poll.request.position.cluster_generation, *std::move(changes)});
+    return poll.callback(CreateWatchResponse(poll.request.position.cluster_generation, *std::move(changes)));
   // The watcher may have come from a proxy that is ahead of this one, and must not go back.
   cache_.WaitForBarrier([this, poll = std::move(poll)](const Status& status) {
     if (!status) return poll.callback(status.GetError());
@@ -109,7 +119,7 @@ void MetadataProxy::AnswerPoll(Poll poll) {
       counters_.Increment("proxy_watch_snapshots");
       changes = {true, cache.GetRevision(), cache.ReadRange({poll.request.prefix, true})};
     }
-    poll.callback(ProxyWatchResponse{cache.GetGeneration(), *std::move(changes)});
+    poll.callback(CreateWatchResponse(cache.GetGeneration(), *std::move(changes)));
   });
 }
 

@@ -39,19 +39,24 @@ class ProxyClient::Watch {
     guard_.CancelCallbacks();
     direct_watch_ = {};
     poll_timer_.Stop();
-    if (client_.selector_.FindProxy()) return SendPoll();
+    client_.selector_.FindProxy() ? SendPoll() : WatchDirectly();
+  }
+
+ private:
+  void WatchDirectly() {
     // The next poll then gets a snapshot, which is not older than what the direct watch has delivered.
     request_.position = {};
     direct_watch_ = client_.direct_store_.WatchPrefix(request_.prefix, callback_);
   }
 
- private:
   void SendPoll() {
     client_.messenger_.Call(*client_.selector_.FindProxy(), request_, kPollTimeout,
                             guard_.Bind(std::bind_front(&Watch::HandleResponse, this)));
   }
 
   void HandleResponse(const Result<ProxyWatchResponse>& response) {
+    // The changes exceed a message, and etcd pages them.
+    if (!response && response.GetError().code == ErrorCode::kResourceExhausted) return WatchDirectly();
     if (!response) return poll_timer_.StartAfter(backoff_.TakeDelay(client_.scheduler_));
     backoff_.Reset();
     request_.position = {response->cluster_generation, response->changes.revision};

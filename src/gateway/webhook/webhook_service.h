@@ -7,8 +7,7 @@
 namespace ronde {
 
 // One node's part in webhooks: it watches the shards of the outbox that the rendezvous hash assigns to it,
-// and delivers their events. It exchanges no message with the calls' controllers. See
-// docs/develop/webhooks.md.
+// and delivers their events. It exchanges no message with the calls' controllers.
 class WebhookService {
  public:
   // The arguments must outlive this object. Without `transport`, it only moves backlogs out of etcd.

@@ -1,7 +1,7 @@
 #pragma once
 
 // The upgrade from releases 0.1.0 to 0.2.1, whose nodes have all stopped. This directory is the only code
-// that knows how those stored calls. See docs/develop/upgrade.md.
+// that knows how those stored calls. See docs/operate/maintenance.md.
 //
 //   1. Each node applies the meeting notes on its disk, and publishes the versions of its webhook event logs.
 //   2. Once all have, each appends the logs that it has in the newest version to the outbox, and removes its
