@@ -65,6 +65,9 @@ export class Meeting {
     if (preview.canPublish) void this.deviceControls.startPreview();
 
     for (const name of DISPLAYED_EVENTS) room.on(name, this.scheduleUpdate);
+    room.on("joinDelayed", () =>
+      showText("warning", "The service is temporarily unavailable. Trying again."),
+    );
     room.on("disconnected", (error) => this.close(error));
     room.on("audioPlaybackBlocked", () => (getElement("sound").hidden = false));
 
@@ -111,7 +114,11 @@ export class Meeting {
       if (isFinalError(error as RondeError)) return this.close(error as RondeError);
       const { retryAfterMs } = error as RondeError;
       if (retryAfterMs !== undefined) {
-        showText("warning", `The service is full. Trying again in ${Math.ceil(retryAfterMs / 1000)} s.`);
+        const condition = (error as RondeError).cause ? "temporarily unavailable" : "full";
+        showText(
+          "warning",
+          `The service is ${condition}. Trying again in ${Math.ceil(retryAfterMs / 1000)} s.`,
+        );
         setTimeout(() => this.lifetime.signal.aborted || void this.join(), retryAfterMs);
         return;
       }

@@ -39,7 +39,9 @@ void RecordedMeeting::HandleRecord(const CallRecord& record) {
 
 void RecordedMeeting::HandleConnectedSession(const CallRecord& record, const SessionRecord& session) {
   const std::optional<RecordingIntent>& recording = record.head.recording;
-  if (!recording || (recording->IsBound() && !recording->Includes(session))) return;
+  // The return of a session that had timed out binds a waiting recording by itself.
+  if (!recording || (recording->IsBound() ? !recording->Includes(session) : session.timeout.has_value()))
+    return;
   const bool had_continued = HasContinued(*recording);
   connection_sequence_ = record.head.sequence;
   takeover_.reset();

@@ -24,6 +24,8 @@ import { SilenceDetector } from "./silence_detector.js";
 import { TransportFallback } from "./transport_fallback.js";
 
 const FIRST_JOIN_TIMEOUT_MS = 10_000;
+// In units of the node's retry time. It spreads the joins that have waited through an outage.
+const MAX_JOIN_RETRY_SPREAD = 4;
 const REDIRECT_TIMEOUT_MS = 2000;
 const MIN_HANDOVER_TIMEOUT_MS = 1000;
 // DNS, TCP, TLS and the WebSocket upgrade take up to five.
@@ -49,13 +51,15 @@ export interface ConnectOptions {
   degradationPreference?: RTCDegradationPreference;
   /** The most remote tracks that play at once, up to 25. Default: 9. */
   maxVideoTracks?: number;
-  /** How long to try to reconnect. Default: 120,000. */
+  /** How long to try to reconnect, or to join while the control plane is unavailable. Default: 120,000. */
   reconnectTimeoutMs?: number;
 }
 
 export interface CallListener {
   /** Called after the first join and after each failover or handover, which replaces all remote tracks. */
   onConnected(joined: Joined, media: MediaConnection): void;
+  /** The first join was refused with `error`, and will be repeated. */
+  onJoinDelayed(error: RondeError): void;
   onReconnecting(): void;
   /** The node was only slow, and the connection from before `onReconnecting` continues. */
   onRecovered(): void;
@@ -125,9 +129,7 @@ export class CallClient {
   }
 
   async join(): Promise<void> {
-    const token = await this.fetchToken();
-    await cancelledJoins;
-    this.startSession(...(await this.connectFirst(token)));
+    this.startSession(...(await this.connectWhenAvailable()));
     if (this.hasLeft) throw createCancellationError();
     await new Promise<void>((resolve, reject) => {
       this.admission = { resolve, reject };
@@ -173,6 +175,26 @@ export class CallClient {
 
   getStats(): Promise<RTCStatsReport> | undefined {
     return this.session?.media.getStats();
+  }
+
+  /** Repeats a join that the cluster cannot commit, for as long as it would try to reconnect. */
+  private async connectWhenAvailable() {
+    const deadline = performance.now() + this.options.reconnectTimeoutMs;
+    for (let retryCount = 0; ; retryCount++) {
+      const token = await this.fetchToken();
+      await cancelledJoins;
+      try {
+        return await this.connectFirst(token);
+      } catch (error) {
+        if (!(error instanceof RondeError) || error.cause !== "control_plane_unavailable") throw error;
+        const delayMs =
+          (error.retryAfterMs ?? 0) * (1 + Math.random() * Math.min(retryCount, MAX_JOIN_RETRY_SPREAD));
+        if (performance.now() + delayMs > deadline) throw error;
+        this.listener.onJoinDelayed(error);
+        await waitForRetry(delayMs);
+        if (this.hasLeft) throw createCancellationError();
+      }
+    }
   }
 
   /** Follows one redirect, and returns to the original URL if that node is unavailable. */

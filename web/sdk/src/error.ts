@@ -7,8 +7,10 @@ export class RondeError extends Error {
     message: string,
     /** Set if the server API has removed this participant or ended the call. */
     readonly reason?: "removed" | "call_ended",
-    /** Set if the cluster is full. Do not connect again any sooner. */
+    /** Set if the cluster is full, or cannot commit a join. Do not connect again any sooner. */
     readonly retryAfterMs?: number,
+    /** Set if the cluster's control plane is unavailable. */
+    override readonly cause?: "control_plane_unavailable",
   ) {
     super(message);
   }

@@ -179,5 +179,6 @@ export type NodeMessage =
       message: string;
       reason?: "removed" | "call_ended";
       retry_after_ms?: number;
+      cause?: "control_plane_unavailable";
     }
   | { type: "pong" };

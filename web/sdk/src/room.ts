@@ -110,6 +110,7 @@ export class Room extends EventEmitter<RoomEvents> {
       throw new RondeError("conflict", `cannot connect a room with state=${this.state}`);
     this.client = new CallClient(url, token, this.options, Object.values(this.localParticipant.sources), {
       onConnected: (joined, media) => this.handleConnected(joined, media),
+      onJoinDelayed: (error) => this.emit("joinDelayed", error),
       onReconnecting: () => {
         this.state = "reconnecting";
         this.emit("reconnecting");

@@ -33,6 +33,8 @@ export interface RoomEvents {
   audioPlaybackBlocked: [];
   /** Any change of `room.isMediaConnected`. */
   mediaConnectionChanged: [isConnected: boolean];
+  /** `connect` waits for the cluster's control plane, and tries again by itself. */
+  joinDelayed: [error: RondeError];
   reconnecting: [];
   reconnected: [];
   /** `error` is undefined after `disconnect`. */

@@ -1,0 +1,196 @@
+#include <gtest/gtest.h>
+#include <rapidcheck/gtest.h>
+
+#include "base/serialization.h"
+#include "call/state/call_state_test_support.h"
+
+namespace ronde {
+namespace {
+
+using enum CallEventType;
+using testing::ElementsAre;
+
+// A call whose commands are committed at once.
+struct TestCall {
+  Result<CommandResult> Execute(const CallCommand& command) {
+    Result<CallChanges> changes = ApplyCommand(record, command, now);
+    if (!changes) return changes.GetError();
+    changes->ApplyTo(record);
+    events.insert(events.end(), changes->events.begin(), changes->events.end());
+    for (const RecordingEdit& edit : changes->recording_edits) edit.ApplyTo(recordings[edit.recording_id]);
+    if (record.head.end_sequence != 0) std::ignore = Execute({CloseEndedSession()});
+    return changes->result;
+  }
+  void Apply(const CallCommand& command) { ASSERT_TRUE(Execute(command)); }
+  void Change(SettingsAction action, std::string identity = {}) {
+    Apply({ChangeSettings{action, std::move(identity), 24h}});
+  }
+  std::vector<CallEventType> TakeEventTypes() {
+    std::vector<CallEventType> types;
+    for (const CallEvent& event : std::exchange(events, {})) types.push_back(event.type);
+    return types;
+  }
+
+  CallRecord record;
+  WallTime now{1000h};
+  std::vector<CallEvent> events;
+  std::map<RecordingId, RecordingRecord> recordings;
+};
+
+class ApplyCommandTest : public testing::Test, protected TestCall {};
+
+TEST_F(ApplyCommandTest, RepeatedJoinReturnsItsSessionAndChangesNothing) {
+  const uint64_t session_number = Execute({CreateJoin(1, "alice")})->session_number;
+  const CallHead head = record.head;
+  EXPECT_EQ(Execute({CreateJoin(1, "alice")})->session_number, session_number);
+  EXPECT_EQ(record.head, head);
+  EXPECT_THAT(TakeEventTypes(), ElementsAre(kCallStarted, kParticipantJoined));
+}
+
+TEST_F(ApplyCommandTest, LateJoinOfAClientDoesNotReplaceItsNextOne) {
+  JoinCall join = CreateJoin(2, "alice");
+  join.participant.join_sequence = {7, 2};
+  Apply({join});
+  join = CreateJoin(1, "alice");
+  join.participant.join_sequence = {7, 1};
+  EXPECT_EQ(Execute({join}).GetError().code, ErrorCode::kConflict);
+  EXPECT_EQ(record.FindSession("alice")->id, ParticipantId{2});
+}
+
+TEST_F(ApplyCommandTest, RepeatedCommandDoesNotUndoALaterOne) {
+  Apply({CreateJoin(1, "alice")});
+  const CallCommand removal{ChangeSettings{SettingsAction::kRemove, "alice", 24h}, 5};
+  Apply(removal);
+  Change(SettingsAction::kReadmit, "alice");
+  EXPECT_TRUE(Execute(removal)->was_connected);
+  EXPECT_FALSE(Execute({CreateJoin(2, "alice")})->eviction);
+}
+
+TEST_F(ApplyCommandTest, JoinWritesOneSessionInACallOfAnySize) {
+  for (uint64_t id = 1; id <= 5000; ++id) Apply({CreateJoin(id, std::to_string(id))});
+  const Result<CallChanges> changes = ApplyCommand(record, {CreateJoin(5001, "last")}, now);
+  EXPECT_EQ(changes->sessions.size(), 1);
+  EXPECT_FALSE(changes->settings);
+  EXPECT_LT(Serialize(changes->head).size(), 100);
+}
+
+TEST_F(ApplyCommandTest, DelayedStartAndStopDoNotUndoALaterRequest) {
+  const WallTime request_time = now;
+  now += 1s;
+  Change(SettingsAction::kEnd);
+  EXPECT_EQ(Execute({BeginRecording{"first", request_time}}).GetError().code, ErrorCode::kConflict);
+  Apply({BeginRecording{"second", now}});
+  EXPECT_EQ(Execute({EndRecording{.time = request_time}}).GetError().code, ErrorCode::kConflict);
+  Apply({EndRecording{.recording_id = "first", .time = now}});
+  EXPECT_EQ(record.head.recording.value().id, "second");
+}
+
+TEST_F(ApplyCommandTest, RecordingWaitsAgainIfItsOnlyJoinWasRefused) {
+  Apply({BeginRecording{"recording", now}});
+  Apply({CreateJoin(1, "alice")});
+  ASSERT_TRUE(record.head.recording->IsBound());
+  Apply({LeaveCall{ParticipantId{1}, now, /*is_unadmitted=*/true}});
+  EXPECT_FALSE(record.head.recording->IsBound());
+  EXPECT_FALSE(recordings.at("recording").meeting_time);
+}
+
+TEST_F(ApplyCommandTest, RecordingPassesFromARefusedJoinToTheJoinThatItExcluded) {
+  Apply({BeginRecording{"recording", now}});
+  Apply({CreateJoin(1, "alice")});
+  JoinCall join = CreateJoin(2, "bob");
+  join.absence = Absence{now, now, now + kResumeTimeout, StopReason::kParticipantsLost};
+  Apply({join});
+  ASSERT_FALSE(record.head.recording->Includes(*record.FindSession("bob")));
+  Apply({LeaveCall{ParticipantId{1}, now, /*is_unadmitted=*/true}});
+  EXPECT_TRUE(record.head.recording->Includes(*record.FindSession("bob")));
+  EXPECT_FALSE(record.head.recording->absence);
+}
+
+TEST_F(ApplyCommandTest, SettingsExpireOnlyAtTheirTime) {
+  Change(SettingsAction::kRemove, "alice");
+  now += 23h;
+  Apply({ExpireSettings()});
+  EXPECT_EQ(Execute({CreateJoin(1, "alice")})->eviction, DepartureReason::kRemoved);
+  now += 1h;
+  Apply({ExpireSettings()});
+  EXPECT_FALSE(Execute({CreateJoin(1, "alice")})->eviction);
+}
+
+TEST_F(ApplyCommandTest, RefusesMoreRemovalsThanItsLimit) {
+  for (size_t index = 0; index < kMaxRestrictedIdentityCount; ++index)
+    Change(SettingsAction::kRemove, std::to_string(index));
+  EXPECT_EQ(Execute({ChangeSettings{SettingsAction::kRemove, "last", 24h}}).GetError().code,
+            ErrorCode::kResourceExhausted);
+}
+
+CallCommand GenerateCommand(uint64_t step, WallTime now) {
+  const ParticipantId earlier_id{*rc::gen::inRange<uint64_t>(1, step + 1)};
+  const std::string identity = *rc::gen::element<std::string>("a", "b", "c");
+  const std::optional<Absence> absence =
+      *rc::gen::arbitrary<bool>() ? std::optional(Absence{now, now, now + 10s}) : std::nullopt;
+  switch (*rc::gen::resize(100, rc::gen::inRange(0, 12))) {
+    case 0:
+      return {LeaveCall{earlier_id, now, *rc::gen::arbitrary<bool>()}};
+    case 1:
+      return {TimeOutSession{earlier_id, now}};
+    case 2:
+      return {ResumeSession{earlier_id, absence}};
+    case 3:
+      return {CloseMeeting()};
+    case 4:
+    case 5:
+      return {ChangeSettings{*rc::gen::element(SettingsAction::kCreate, SettingsAction::kEnd,
+                                               SettingsAction::kRemove, SettingsAction::kReadmit),
+                             identity, 24h}};
+    case 6:
+      return {BeginRecording{.recording_id = std::to_string(step), .request_time = now, .absence = absence}};
+    case 7:
+      return {EndRecording{.time = now}};
+    case 8:
+      return {ContinueRecording()};
+    default:
+      return {JoinCall{CreateJoin(step, identity).participant, true, absence}};
+  }
+}
+
+// The clock steps in both directions, so only sequence numbers can order the events.
+RC_GTEST_PROP(ApplyCommandProperty, EventsPairUpAndAgreeWithTheState, ()) {
+  TestCall call;
+  for (uint64_t step = 1; step <= 60; ++step) {
+    call.now += TimeDelta(*rc::gen::resize(100, rc::gen::inRange(-2'000'000, 2'000'000)));
+    std::ignore = call.Execute(GenerateCommand(step, call.now));
+    for (const auto& [participant_id, session] : call.record.GetSessions())
+      RC_ASSERT(!call.record.settings.FindEviction(
+          {.identity = session.identity, .session_number = session.number}));
+  }
+  std::set<uint64_t> used_numbers;
+  std::map<std::string, uint64_t> open_numbers;  // By identity.
+  uint64_t meeting_number = 0;
+  RecordingId recording_id;
+  for (const CallEvent& event : call.events) {
+    if (event.type == kCallStarted) {
+      RC_ASSERT(std::exchange(meeting_number, event.number) == 0U &&
+                used_numbers.insert(event.number).second);
+    } else if (event.type == kCallEnded) {
+      RC_ASSERT(std::exchange(meeting_number, 0) == event.number && open_numbers.empty());
+    } else if (event.type == kParticipantJoined) {
+      RC_ASSERT(meeting_number != 0U && open_numbers.emplace(event.identity, event.number).second);
+      RC_ASSERT(used_numbers.insert(event.number).second);
+    } else if (event.type == kParticipantLeft) {
+      RC_ASSERT(open_numbers.at(event.identity) == event.number);
+      open_numbers.erase(event.identity);
+    } else if (event.type == kRecordingStarted) {
+      RC_ASSERT(std::exchange(recording_id, event.recording_id).empty());
+    } else if (event.type == kRecordingStopped) {
+      RC_ASSERT(std::exchange(recording_id, "") == event.recording_id);
+    }
+  }
+  RC_ASSERT(open_numbers.size() == call.record.GetOpenSessionCount());
+  RC_ASSERT(meeting_number == call.record.head.meeting_number);
+  for (const auto& [id, record] : call.recordings)
+    RC_ASSERT(record.stop_time.has_value() == (id != recording_id));
+  RC_ASSERT(recording_id == (call.record.head.recording ? call.record.head.recording->id : ""));
+}
+
+}  // namespace
+}  // namespace ronde

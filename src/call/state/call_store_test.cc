@@ -1,0 +1,124 @@
+#include "call/state/call_store.h"
+
+#include "call/state/call_keys.h"
+#include "call/state/call_state_test_support.h"
+#include "cluster/membership/membership_keys.h"
+#include "testing/fake_cluster/fake_cluster.h"
+
+namespace ronde {
+namespace {
+
+using Outcome = std::optional<Result<CommandResult>>;
+
+struct TestStore {
+  explicit TestStore(simulation::FakeNode& fake_node) : node(fake_node) {}
+
+  std::shared_ptr<Outcome> Request(const CallCommand& command, TimeDelta timeout = 5s) {
+    const auto outcome = std::make_shared<Outcome>();
+    store.AddRequest({[command](const CallRecord&) { return command; }, node.host.GetNow() + timeout,
+                      [outcome](const Result<CommandResult>& result) { *outcome = result; }});
+    return outcome;
+  }
+
+  simulation::FakeNode& node;
+  RecordingCatalog catalog{node.host, node.host.GetMetadataStore(), nullptr, [](const auto&...) {}};
+  CallStoreContext context{node.host, *node.membership, node.host.GetMetadataStore(),
+                           catalog,   node.counters,    true};
+  CallStore store{context,
+                  "call",
+                  {[](const CallRecord&) { return std::vector<CallCommand>(); }, [](const CallChanges*) {}}};
+};
+
+class CallStoreTest : public testing::Test {
+ protected:
+  Result<CommandResult> Execute(TestStore& store, const CallCommand& command) {
+    const std::shared_ptr<Outcome> outcome = store.Request(command);
+    EXPECT_TRUE(world_.RunUntil([&] { return outcome->has_value(); }, 6s));
+    return outcome->value();
+  }
+  size_t CountSessions() { return metadata_.ReadRange({GetSessionPrefix("call"), true}).size(); }
+  std::vector<CallEvent> ReadOutbox() {
+    std::vector<CallEvent> events;
+    for (const MetadataEntry& entry : metadata_.ReadRange({GetOutboxPrefix("call"), true}))
+      std::ranges::copy(OutboxFormat::Decode(entry.value, entry.key)->events, std::back_inserter(events));
+    return events;
+  }
+
+  simulation::SimulatedWorld world_;
+  simulation::SimulatedMetadataService& metadata_ = world_.GetMetadataService();
+  simulation::FakeCluster cluster_{world_, 3};
+  TestStore first_{cluster_.GetNode(0)};
+  TestStore second_{cluster_.GetNode(1)};
+};
+
+TEST_F(CallStoreTest, OutdatedStoreNeitherAdmitsNorRefusesFromItsCopy) {
+  ASSERT_TRUE(Execute(first_, {ChangeSettings{SettingsAction::kRemove, "alice", 24h}}));
+  ASSERT_TRUE(Execute(second_, {ChangeSettings{SettingsAction::kReadmit, "alice", 24h}}));
+  EXPECT_FALSE(Execute(first_, {CreateJoin(1, "alice")})->eviction);
+  ASSERT_TRUE(Execute(second_, {ChangeSettings{SettingsAction::kRemove, "bob", 24h}}));
+  EXPECT_EQ(Execute(first_, {CreateJoin(2, "bob")})->eviction, DepartureReason::kRemoved);
+}
+
+TEST_F(CallStoreTest, RevokedNodeCommitsNothing) {
+  ASSERT_TRUE(Execute(first_, {CreateJoin(1, "alice")}));
+  ASSERT_TRUE(metadata_.ApplyTransaction({.writes = {{GetNodeKey(NodeId{0})}}}));
+  EXPECT_FALSE(Execute(first_, {CreateJoin(2, "bob")}));
+  EXPECT_EQ(CountSessions(), 1);
+}
+
+TEST_F(CallStoreTest, RefusesAtTheDeadlineWithoutEtcdAndCommitsNothingLater) {
+  metadata_.SetAvailable(false);
+  const Error error = Execute(first_, {CreateJoin(1, "alice")}).GetError();
+  EXPECT_EQ(error.cause, "control_plane_unavailable");
+  EXPECT_GT(error.retry_after, 0s);
+  metadata_.SetAvailable(true);
+  world_.RunFor(5s);
+  EXPECT_EQ(CountSessions(), 0);
+}
+
+TEST_F(CallStoreTest, CommitsEachJoinOnceThroughUnknownOutcomesAndACompetingStore) {
+  metadata_.SetUnknownOutcomeProbability(0.3);
+  std::vector<std::shared_ptr<Outcome>> outcomes;
+  for (uint64_t id = 1; id <= 200; ++id) {
+    outcomes.push_back((id % 2 == 0 ? first_ : second_).Request({CreateJoin(id, std::to_string(id))}, 60s));
+    world_.RunFor(100ms);
+  }
+  world_.RunFor(60s);
+  for (const std::shared_ptr<Outcome>& outcome : outcomes) EXPECT_TRUE(outcome->value());
+  EXPECT_EQ(CountSessions(), 200);
+  EXPECT_EQ(std::ranges::count(ReadOutbox(), CallEventType::kParticipantJoined, &CallEvent::type), 200);
+}
+
+TEST_F(CallStoreTest, SuccessorReadsAndEndsALargeCallInBoundedTransactions) {
+  constexpr uint64_t kSessionCount = 2500;
+  for (uint64_t id = 1; id <= kSessionCount; ++id) first_.Request({CreateJoin(id, std::to_string(id))});
+  world_.RunFor(5s);
+  ASSERT_EQ(CountSessions(), kSessionCount);
+  EXPECT_LT(first_.node.counters.GetCounter("call_transactions"), kSessionCount / 40);
+  ASSERT_TRUE(Execute(second_, {ChangeSettings{.action = SettingsAction::kEnd, .ttl = 24h}}));
+  ASSERT_TRUE(Execute(second_, {ChangeSettings{.action = SettingsAction::kCreate, .ttl = 24h}}));
+  EXPECT_EQ(CountSessions(), 0);
+  const std::vector<CallEvent> events = ReadOutbox();
+  EXPECT_EQ(std::ranges::count(events, CallEventType::kParticipantLeft, &CallEvent::type), kSessionCount);
+  EXPECT_EQ(events.back().type, CallEventType::kCallEnded);
+}
+
+TEST_F(CallStoreTest, NumbersIncreaseAcrossTheDeletionOfAnIdleCall) {
+  const uint64_t session_number = Execute(first_, {CreateJoin(1, "alice")})->session_number;
+  ASSERT_TRUE(Execute(first_, {LeaveCall{ParticipantId{1}}}));
+  ASSERT_TRUE(Execute(first_, {CloseMeeting()}));
+  world_.RunFor(kHeadRetention + 1s);
+  first_.store.ScheduleCommit();
+  world_.RunFor(1s);
+  ASSERT_THAT(metadata_.ReadRange({GetCallKey(kCallHeadPrefix, "call")}), testing::IsEmpty());
+  EXPECT_GT(Execute(first_, {CreateJoin(2, "alice")})->session_number, session_number);
+}
+
+TEST_F(CallStoreTest, UnreadableSessionIsAnErrorAndNoEmptyCall) {
+  ASSERT_TRUE(Execute(first_, {CreateJoin(1, "alice")}));
+  ASSERT_TRUE(metadata_.ApplyTransaction({.writes = {{GetSessionPrefix("call") + "1", "\x7f"}}}));
+  EXPECT_EQ(Execute(second_, {CreateJoin(2, "bob")}).GetError().code, ErrorCode::kDataCorrupted);
+}
+
+}  // namespace
+}  // namespace ronde
