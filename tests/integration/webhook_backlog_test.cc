@@ -15,7 +15,9 @@ using ::testing::IsEmpty;
 
 class WebhookBacklogTest : public ApiTest {
  protected:
-  explicit WebhookBacklogTest(uint64_t seed = 1) : ApiTest(seed) {
+  explicit WebhookBacklogTest(uint64_t seed = 1, int node_count = kNodeCount)
+      : ApiTest(seed, /*encoder_slots=*/24, WorkloadCluster().burn_ns_per_pixel, node_count),
+        node_count_(node_count) {
     get_receiver_status_ = [] { return 503; };
   }
 
@@ -53,7 +55,7 @@ class WebhookBacklogTest : public ApiTest {
   }
   uint64_t SumCounters(std::string_view name) const {
     uint64_t sum = 0;
-    for (int index = 0; index < kNodeCount; ++index) {
+    for (int index = 0; index < node_count_; ++index) {
       const auto& values = cluster_.GetNodeCounters(index).GetValues();
       if (const auto value = values.find(name); value != values.end()) sum += value->second;
     }
@@ -87,6 +89,7 @@ class WebhookBacklogTest : public ApiTest {
     EXPECT_EQ(GetPendingCount(), 0);
   }
 
+  const int node_count_;
   std::map<CallId, uint64_t> event_counts_;
   size_t identity_size_ = 100;
 };
@@ -153,6 +156,25 @@ TEST_F(WebhookBacklogTest, QueueIsReplacedByItsCountAfterADay) {
   RestartAllNodes(EventDisk::kEmpty);
   DeliverBacklog();
   ExpectEveryEvent(/*expected_lost_count=*/2000);
+}
+
+// With one node less, the cluster watches 16 shards at a time.
+class LargerWebhookBacklogTest : public WebhookBacklogTest {
+ protected:
+  LargerWebhookBacklogTest() : WebhookBacklogTest(/*seed=*/1, /*node_count=*/17) {}
+};
+
+TEST_F(LargerWebhookBacklogTest, DrainAndRestartRepeatNoEvent) {
+  get_receiver_status_ = [] { return 200; };
+  for (int index = 0; index < 1000; ++index) {
+    AddEntry(fmt::format("call-{}", index % 300), 1);
+    if (index == 200) cluster_.DrainNode(16);
+    if (index == 700) std::ignore = cluster_.RestartNode(16, EventDisk::kKept);
+    world_.RunFor(5ms);
+  }
+  world_.RunFor(2s);
+  ExpectEveryEvent();
+  EXPECT_EQ(repeated_event_count_, 0);
 }
 
 class WebhookBacklogFaultTest : public WebhookBacklogTest, public testing::WithParamInterface<int> {
