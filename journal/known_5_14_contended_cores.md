@@ -20,3 +20,8 @@ It helps under moderate contention, but keeps neither promise, and doubles the f
 **Lead.** The run with 24 loops at niceness 0 also had four `recording` violations, whose details were not kept. One run at niceness 5 had none.
 
 **No expected failure.** The simulator has no contention between processes, and a real run depends on its machine.
+
+**The lead, traced.** It is the late resume of 5.3, and nothing was lost. Four real nodes of 0.2.1 with four recorded calls ran on four cores beside 24 busy loops, and every process was killed.
+At niceness 5, three runs had no `recording` violation. With the encoder threads set to niceness 0, one of two runs had exactly four, one per recording: "no video is saved, and no fault explains it".
+Video resumed 10.4 s after the kill, for viewers too. Each recording had a marked gap of 11 to 11.6 s, which is longer than the checker allows for that fault. No check of saved segments, order or
+markers failed. Other builds shared the machine.
