@@ -18,4 +18,12 @@ second, so the records of the last 0.5 s ended with the object, also when a revo
 
 The history is best effort, so it delays a decommission by at most 20 s, and a drain by 0.5 s.
 
-**Tests.** `HistoryHandoverTest`, and `ExpiringLogTest.WritesItsWaitingRecordsWhenItIsDestroyed`.
+**On real processes**, three runs each:
+
+| Case | 0.2.1 | Now |
+|---|---|---|
+| Three leaves, and SIGTERM to all three nodes 0.1 s later: connections in the history after the restart | 1, 1, 1 of 3 | 3, 3, 3 |
+| Three of six nodes decommissioned at once, in three combinations | 5, 5, 6 of 6 | 6, 6, 6 |
+| Duration of those decommissions | 1.2 to 1.3 s | 1.2 to 1.3 s |
+
+**Tests.** `HistoryHandoverTest`, of whose eight cases five fail on 0.2.1, and `ExpiringLogTest.WritesItsWaitingRecordsWhenItIsDestroyed`.

@@ -22,13 +22,16 @@ The 30 s for which revoked nodes count became a delay of the monitors' write. Th
 
 ## Two more holes
 
-Both were found by reading while writing the model, and the model or a test then showed them.
+Both were found by reading while writing the model, and each has a test that failed before its fix.
 
 - **Reports of all peers counted however old their renewals were**, so revoked peers could support a node that new nodes then outvoted (variant `UNANIMOUS` of `models/outage_lease.pml`). That rule
   served a node that renewed later than the others. Such a node now needs a majority of peers within one window, without itself. That is fewer reports than before, except in a cluster of two,
   or if no majority has renewed within one window: there the latest node has no lease any more.
 - **A peer that left the view stopped blocking the vote at once**, while its report lasted 500 ms more. `ReportOfAPeerThatHasLeftExpiresBeforeTheVote` failed with a lease after the revocation.
   The monitors now count such a peer for 525 ms.
+
+**A mistake in the first version.** It had one key for all generations. A raised generation cleared the key's revision in the monitors' views, so each later compare-and-swap would have failed. Found by reading;
+the key now names its generation.
 
 ## Cost
 
@@ -39,6 +42,8 @@ write keeps its larger quorum. None of this was measured on real processes.
 
 `models/voter_count.pml` has 27,691 states, and each of its four variants fails. `ViewThatShrankWhileMonitorsWereCutFromStoreKeepsItsCommittedSize` replaces the expected failure, which required that the
 two nodes keep their leases at first. They now have none, and are revoked.
+
+`MembershipFaultTest` passed 3,000 seeds with stale views, 2,000 with random faults, and 200 with relays, before the key named its generation.
 
 ## What remains of FIX-12
 

@@ -229,7 +229,7 @@ void Monitor::WriteKey() {
 void Monitor::UpdateVoterCount() {
   const Timestamp now = scheduler_.GetNow();
   if (now < next_voter_count_write_time_) return;
-  const std::string key(kVoterCountKey);
+  const std::string key = GetVoterCountKey(cluster_generation_);
   auto size = static_cast<uint32_t>(directory_.GetNodes().size());
   // No node has a lease by its peers before the first write.
   VoterCount next{size, size};

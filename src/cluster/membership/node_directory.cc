@@ -58,6 +58,7 @@ void NodeDirectory::ApplyChanges(const MetadataChanges& changes) {
   if (changes.is_snapshot) unreadable_record_revisions_.clear();
   if (std::exchange(cluster_generation_, cluster_generation) != cluster_generation) {
     key_revisions_.clear();
+    voter_count_.reset();
     RemoveNodesIf([](const NodeRecord&) { return true; });
   } else if (changes.is_snapshot) {
     key_revisions_.clear();
@@ -71,8 +72,7 @@ void NodeDirectory::ApplyChanges(const MetadataChanges& changes) {
   }
   for (const MetadataEntry& entry : changes.updated) {
     if (ParseNodeKey(entry.key)) AddNode(entry);
-    if (entry.key.starts_with(kMonitorPrefix) || entry.key == kVoterCountKey)
-      key_revisions_[entry.key] = entry.revision;
+    if (entry.key.starts_with(kMonitorPrefix)) key_revisions_[entry.key] = entry.revision;
   }
   max_observed_incarnation_ = max_incarnation;
   ApplyVoterCount(changes);
@@ -134,10 +134,11 @@ void NodeDirectory::InsertNode(const NodeRecord& node) {
 }
 
 void NodeDirectory::ApplyVoterCount(const MetadataChanges& changes) {
-  if (changes.is_snapshot || std::ranges::count(changes.deleted_keys, kVoterCountKey) > 0)
-    voter_count_.reset();
-  const auto entry = std::ranges::find(changes.updated, kVoterCountKey, &MetadataEntry::key);
+  const std::string key = GetVoterCountKey(cluster_generation_);
+  if (changes.is_snapshot || std::ranges::count(changes.deleted_keys, key) > 0) voter_count_.reset();
+  const auto entry = std::ranges::find(changes.updated, key, &MetadataEntry::key);
   if (entry == changes.updated.end()) return;
+  key_revisions_[key] = entry->revision;
   const Result<VoterCount> count = DecodeVoterCount(*entry);
   if (!count) spdlog::error("{}", count.GetError().message);
   voter_count_ = count ? std::optional(*count) : std::nullopt;

@@ -33,7 +33,7 @@ class NodeDirectory {
   uint32_t GetClusterGeneration() const { return cluster_generation_; }
   // No value if its key is absent or unreadable.
   const std::optional<VoterCount>& GetVoterCount() const { return voter_count_; }
-  // Of a monitor's key or `kVoterCountKey`, as the watch has delivered it. Zero if the key is absent.
+  // Of a monitor's key or the voter count's, as the watch has delivered it. Zero if the key is absent.
   Revision GetKeyRevision(const std::string& key) const;
 
   ViewVersion GetVersion() const { return ViewVersion{ToInteger(max_observed_incarnation_)}; }

@@ -294,7 +294,11 @@ TEST(OutageLeaseTest, ReportsOfRevokedPeersDoNotSupportANodeThatNewNodesOutvote)
     cluster.world.GetMetadataService().SetReachable(cluster.nodes[index].host, false);
   cluster.SetNodesIsolated({2, 3}, true);
   ASSERT_TRUE(cluster.RunUntil([&] { return cluster.SumCounter("monitor_revocations") == 2; }, 1s));
-  cluster.SetNodesIsolated({2, 3}, false);
+  for (const size_t index : {0, 1}) {
+    for (const size_t peer_index : {2, 3})
+      cluster.world.GetNetwork().SetPartitioned(cluster.nodes[index].host, cluster.nodes[peer_index].host,
+                                                false);
+  }
   for (int count = 0; count < 2; ++count) cluster.nodes.push_back({cluster.world.AddHost()});
   cluster.SetNodesIsolated({0, 1, 2, 3}, true);
   for (const size_t index : {4, 5}) cluster.StartNode(index);

@@ -5,7 +5,8 @@
 
 namespace ronde {
 
-inline constexpr std::string_view kVoterCountKey = "/ronde/membership/voter-count";
+// Each generation has its own key, because a watch does not report what a restore has changed.
+std::string GetVoterCountKey(uint32_t cluster_generation);
 
 // The committed lower bound of the cluster size, of which a lease without the monitors needs a majority. It
 // is a part of each view. See docs/develop/membership.md and models/voter_count.pml.

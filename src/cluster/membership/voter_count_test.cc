@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "cluster/membership/membership_keys.h"
 #include "cluster/membership/membership_test_support.h"
 #include "testing/known_issue.h"
 
@@ -55,9 +56,9 @@ TEST(VoterCountTest, KnownIssueRestartedMonitorsThatCouldNotStoreTheGrownSizeRev
   }
 }
 
-std::pair<uint32_t, uint32_t> ReadVoterCount(MembershipTestCluster& cluster) {
+std::pair<uint32_t, uint32_t> ReadVoterCount(MembershipTestCluster& cluster, uint32_t generation = 0) {
   const VoterCount count =
-      *DecodeVoterCount(cluster.world.GetMetadataService().ReadRange({std::string(kVoterCountKey)}).at(0));
+      *DecodeVoterCount(cluster.world.GetMetadataService().ReadRange({GetVoterCountKey(generation)}).at(0));
   return {count.required, count.confirmed};
 }
 
@@ -72,6 +73,19 @@ TEST(VoterCountTest, IsConfirmedOnlyOnceEachNodeHasSeenIt) {
   cluster.nodes[0].host.Resume();
   cluster.RunFor(400ms);
   EXPECT_EQ(ReadVoterCount(cluster), std::pair(4U, 4U));
+}
+
+TEST(VoterCountTest, FollowsTheViewUnderARaisedGeneration) {
+  MembershipTestCluster cluster(3);
+  ASSERT_TRUE(cluster.world.GetMetadataService().ApplyTransaction(
+      {.writes = {{std::string(kClusterGenerationKey), "1"}}}));
+  cluster.nodes.push_back({cluster.world.AddHost()});
+  cluster.StartNode(3);
+  cluster.world.RunFor(2s);
+  EXPECT_EQ(ReadVoterCount(cluster, 1), std::pair(4U, 4U));
+  cluster.SetControlPlaneRunning(false);
+  cluster.RunFor(2s);
+  EXPECT_TRUE(cluster.HasLease(0));
 }
 
 TEST(VoterCountTest, ReachesNodeThatIsCutFromStoreAndRetainsAtMostTenVoters) {
