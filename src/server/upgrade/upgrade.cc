@@ -54,15 +54,23 @@ TimeDelta GetPollInterval(size_t node_count) {
 
 std::string GetStepKey(NodeId node_id) { return fmt::format("{}{}", kStepPrefix, ToInteger(node_id)); }
 
-// Does nothing unless an upgrade is in progress.
+int ParseStepCount(const MetadataEntry& entry) { return entry.value.empty() ? 0 : entry.value[0] - '0'; }
+
+// Does nothing unless an upgrade is in progress. The count only rises, although a write can be delayed.
 Task<bool> PublishStepCount(MigrationContext& context, int step_count) {
-  const std::vector<MetadataEntry> state = co_await ReadState(context);
-  if (state.empty() || FindFinishTime(state)) co_return true;
-  const MetadataTransaction transaction{
-      {{std::string(kStateKey), state.front().revision}},
-      {{GetStepKey(context.recording.GetSelfId()), std::to_string(step_count)}}};
-  co_await context.ExecuteTransaction(transaction);
-  co_return true;
+  const std::string key = GetStepKey(context.recording.GetSelfId());
+  const MetadataTransaction reads{.reads = {{std::string(kStateKey)}, {key}}};
+  while (true) {
+    const MetadataResponse response = co_await context.ExecuteTransaction(reads);
+    const std::vector<MetadataEntry>& state = response.reads.at(0);
+    const std::vector<MetadataEntry>& steps = response.reads.at(1);
+    if (state.empty() || FindFinishTime(state) || (!steps.empty() && ParseStepCount(steps[0]) >= step_count))
+      co_return true;
+    const MetadataTransaction transaction{
+        {{state[0].key, state[0].revision}, {key, steps.empty() ? 0 : steps[0].revision}},
+        {{key, std::to_string(step_count)}}};
+    co_await context.ExecuteTransaction(transaction);
+  }
 }
 
 // Returns true if every known node has done `step_count` steps, and false if the upgrade continues without.
@@ -75,8 +83,7 @@ Task<bool> WaitForNodes(MigrationContext& context, int step_count) {
     if (state.empty() || FindFinishTime(state)) co_return false;
     const std::vector<MetadataEntry> step_entries = co_await context.ReadPrefix(step_prefix, kNodePageSize);
     std::map<std::string, int> step_counts;
-    for (const MetadataEntry& entry : step_entries)
-      step_counts[entry.key] = entry.value.empty() ? 0 : entry.value[0] - '0';
+    for (const MetadataEntry& entry : step_entries) step_counts[entry.key] = ParseStepCount(entry);
     const TimeDelta elapsed_time = context.scheduler.GetNow() - context.recording.start_time;
     std::vector<uint32_t> missing_ids;
     bool must_wait = false;
