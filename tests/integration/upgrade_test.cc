@@ -248,6 +248,20 @@ TEST_F(UpgradeTest, MigratesTheSettingsOfEarlierReleasesAndRefusesUnreadableOnes
   EXPECT_THAT(GetRefusal("damaged", "ada"), HasSubstr("error"));
 }
 
+TEST_F(UpgradeTest, WaitsForNoNodeThatHasNothingToMigrate) {
+  for (const char* prefix : {"call-settings/", "active-recordings/", "recording-fences/"}) {
+    for (const MetadataEntry& entry : world_.GetMetadataService().ReadRange({prefix, true}))
+      WriteKey(entry.key, {});
+  }
+  RemoveOtherCopies(".events");
+  RemoveOtherCopies(".meeting");
+  StartNodes({0, 2, 3, 4});
+  world_.RunFor(5s);
+  StartNodes({1});
+  world_.RunFor(3s);
+  EXPECT_EQ(GroupEvents(events_)["queued"].size(), 122);
+}
+
 TEST_F(UpgradeTest, KeepsTheFilesOfAnUnreadableDisk) {
   RemoveOtherCopies(".meeting");
   StartNodes({0, 1, 2, 3, 4});

@@ -145,14 +145,17 @@ Task<Result<std::vector<FileInfo>>> ListFiles(Disk& disk) {
   co_return files;
 }
 
+bool HasContentToMigrate(const FileInfo& file) {
+  return file.name.ends_with(".events") || file.name.ends_with(".meeting") ||
+         file.name.ends_with(".meetings");
+}
+
 Task<Result<DiskContent>> ReadFiles(Disk& disk, std::vector<FileInfo> files, WallTime now) {
   DiskContent content;
   QueueReader queue_reader;
   NoteSnapshot newest_snapshot;
   for (const FileInfo& file : files) {
-    if (!file.name.ends_with(".events") && !file.name.ends_with(".meeting") &&
-        !file.name.ends_with(".meetings"))
-      continue;
+    if (!HasContentToMigrate(file)) continue;
     Channel<Result<Bytes>> reads;
     disk.ReadFile(file.name, 0, file.size, reads.CreateCallback());
     const Result<Bytes> data = co_await reads.Receive();

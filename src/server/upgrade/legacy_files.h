@@ -20,6 +20,8 @@ struct DiskContent {
 
 // Returns the files that only earlier releases use, sorted by name.
 Task<Result<std::vector<FileInfo>>> ListFiles(Disk& disk);
+// The others are only removed.
+bool HasContentToMigrate(const FileInfo& file);
 // Fails if a file cannot be read. It skips torn writes, and records that had expired by `now`.
 Task<Result<DiskContent>> ReadFiles(Disk& disk, std::vector<FileInfo> files, WallTime now);
 

@@ -30,6 +30,11 @@ constexpr int kNodePageSize = 1000;
 // A page of settings at their maximum size fits a message.
 constexpr int kCallPageSize = 64;
 
+// A node without old files may have begun to serve before another one found its own.
+struct UpgradeStepQuery {
+  static constexpr MessageType kType{"upgrade.step_query", Lane::kControl};
+};
+
 struct UpgradeState {
   std::optional<WallTime> finish_time;
 
@@ -95,6 +100,8 @@ Task<bool> WaitForNodes(MigrationContext& context, int step_count) {
       if (count != step_counts.end() && count->second >= step_count) continue;
       missing_ids.push_back(ToInteger(node_id));
       const bool is_running = count != step_counts.end() && context.recording.IsNodeLive(node_id);
+      if (count == step_counts.end() && context.recording.IsNodeLive(node_id))
+        context.recording.messenger.Send(node_id, UpgradeStepQuery());
       must_wait |= elapsed_time < (is_running ? kSlowNodeTimeout : kAbsentNodeTimeout);
     }
     if (!missing_ids.empty() && (!must_wait || context.scheduler.GetNow() >= next_log_time)) {
@@ -205,7 +212,7 @@ Task<bool> IsFirstNode(MigrationContext& context) {
   co_return true;
 }
 
-Task<bool> MigrateLateDisk(MigrationContext context, bool needs_cleanup) {
+Task<bool> MigrateLateDisk(MigrationContext& context, bool needs_cleanup) {
   co_await MigrateFilesWithRetries(context);
   if (needs_cleanup) co_await DeleteProgress(context);
   co_return true;
@@ -225,7 +232,12 @@ Upgrade::Upgrade(const RecordingEnvironment& environment, bool has_webhooks,
 }
 
 void Upgrade::MigrateRemainingFiles(RecordingService& recording_service) {
-  tasks_.AddTask(MigrateLateDisk(CreateContext(recording_service), needs_cleanup_));
+  MigrationContext& context = late_context_.emplace(CreateContext(recording_service));
+  tasks_.AddTask(MigrateLateDisk(context, needs_cleanup_));
+  query_handler_ = environment_.messenger.RegisterHandler<UpgradeStepQuery>(
+      [this, &context](const MessageSender&, const UpgradeStepQuery&) {
+        if (!std::exchange(has_answered_query_, true)) tasks_.AddTask(PublishStepCount(context, 2));
+      });
 }
 
 MigrationContext Upgrade::CreateContext(RecordingService& recording_service) const {
@@ -237,7 +249,7 @@ Task<Upgrade::Need> Upgrade::FindNeed() {
   TaskSet listing_tasks(environment_.scheduler);
   listing_tasks.AddTask(legacy::ListFiles(environment_.disk),
                         [callback = listings.CreateCallback()](const auto& files) mutable {
-                          callback(files && !files->empty());
+                          callback(files && std::ranges::any_of(*files, legacy::HasContentToMigrate));
                         });
   Timer listing_timer(environment_.scheduler,
                       [callback = listings.CreateCallback()]() mutable { callback(false); });

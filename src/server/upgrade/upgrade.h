@@ -43,6 +43,9 @@ class Upgrade {
   // The migration reads the nodes' segments, and may have more events than etcd can hold.
   std::optional<RecordingService> recording_service_;
   std::optional<WebhookService> webhook_service_;
+  std::optional<MigrationContext> late_context_;
+  bool has_answered_query_ = false;
+  Registration query_handler_;
   TaskSet tasks_;
 };
 
