@@ -22,7 +22,9 @@ class AdmissionCheck {
     const LoggedSession* session = log_.FindSession(connection.participant_id);
     if (connection.admitted_time) CheckAdmitted(connection, *session);
     if (!connection.error_code.empty()) CheckError(connection, session);
-    if (!connection.is_room && !connection.has_link_fault) CheckAnswered(connection, session);
+    if (connection.is_room || connection.has_link_fault) return;
+    CheckAnswered(connection, session);
+    if (session != nullptr) CheckClosed(connection, *session);
   }
 
   // How long clients that were refused in an outage wait after its end.
@@ -62,9 +64,26 @@ class AdmissionCheck {
       return Require(!cluster_.IsMetadataDown(start, end), connection, "was admitted without etcd");
     Require(start < log_.FindExpulsionTime(session), connection,
             "continued a session that a removal or an end had closed");
-    Require(start < FindReplacementTime(session), connection,
+    Require(start < FindSpreadTime(FindReplacementTime(session)), connection,
             "continued a session that a later join had replaced");
-    Require(start < FindLeaveTime(session), connection, "continued a session after its leave");
+    Require(start < FindSpreadTime(FindLeaveTime(session)), connection,
+            "continued a session after its leave");
+  }
+
+  // A resume needs no etcd, so a node that a fault cuts off from a commit may admit it from its earlier
+  // state. Only a removal and an end wait for all nodes.
+  RunTime FindSpreadTime(RunTime commit_time) const {
+    return commit_time == RunTime::max() ? commit_time
+                                         : cluster_.FindRecoveryTime(commit_time, kResumeDeadline);
+  }
+
+  void CheckClosed(const LoggedConnection& connection, const LoggedSession& session) {
+    const RunTime close_time =
+        std::min({FindReplacementTime(session), FindLeaveTime(session), log_.FindExpulsionTime(session)});
+    if (close_time == RunTime::max()) return;
+    Require(
+        connection.end_time - kResumeDeadline <= FindSpreadTime(std::max(close_time, connection.send_time)),
+        connection, "stayed connected after the end of its session");
   }
 
   RunTime FindReplacementTime(const LoggedSession& session) const {
@@ -77,13 +96,12 @@ class AdmissionCheck {
     return time;
   }
 
-  // Returns when the cluster certainly knew that the session had ended other than by a timeout.
+  // Returns when the session had ended other than by a timeout, unless a fault delayed that.
   RunTime FindLeaveTime(const LoggedSession& session) const {
     RunTime time = RunTime::max();
     for (const LoggedConnection* connection : session.connections) {
       if (IsLeaveReliable(*connection, cluster_))
-        time = std::min(
-            time, cluster_.FindRecoveryTime(*connection->record->leave_time, kResumeDeadline) + kLeaveDelay);
+        time = std::min(time, *connection->record->leave_time + kLeaveDelay);
     }
     for (const LoggedEvent& event : log_.events) {
       if (event.type == "participant.left" && event.participant_id == session.participant_id &&

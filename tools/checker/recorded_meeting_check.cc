@@ -17,25 +17,43 @@ const PlannedCall* FindCallOfParticipant(const RunHistory& history, ParticipantI
   return nullptr;
 }
 
+// If every join of a call was refused, its recording waits for the next meeting.
+bool HasMeeting(const RunHistory& history, const PlannedCall& call) {
+  const auto has_joined = [](const ConnectionRecord& connection) {
+    return connection.joined_time.has_value();
+  };
+  return std::ranges::any_of(call.client_indexes, [&](ClientIndex index) {
+    return std::ranges::any_of(history.clients[index].connections, has_joined);
+  });
+}
+
 }  // namespace
 
 void CheckRecordedMeeting(const CallRecord& call, const RecordingHistory& recording,
                           PromiseFindings& findings) {
   const PlannedCall& own_call = call.plan.calls[recording.call_index];
+  const bool has_meeting = HasMeeting(call.history, own_call);
   for (const auto& tile : recording.newest_tile_times) {
     const PlannedCall* source_call = call.ResolveSource(tile.first)
                                          ? nullptr
                                          : FindCallOfParticipant(call.history, tile.first.participant_id);
-    findings.CheckFact(source_call == nullptr || source_call == &own_call, tile.second, [&] {
-      return fmt::format(
-          "call={} recording={}: shows source={} of the meeting of call={} that started at {:.3f} s",
-          own_call.call_id, recording.recording_id, tile.first.ToString(), source_call->call_id,
-          ToSeconds(source_call->start_time));
-    });
+    const bool is_next_meeting = !has_meeting && source_call != nullptr &&
+                                 source_call->call_id == own_call.call_id &&
+                                 source_call->start_time >= own_call.start_time;
+    findings.CheckFact(
+        source_call == nullptr || source_call == &own_call || is_next_meeting, tile.second, [&] {
+          return fmt::format(
+              "call={} recording={}: shows source={} of the meeting of call={} that started at {:.3f} s",
+              own_call.call_id, recording.recording_id, tile.first.ToString(), source_call->call_id,
+              ToSeconds(source_call->start_time));
+        });
   }
   if (recording.recording_id.empty() || !call.plan.GetGroup(own_call).repeated_group_index) return;
-  findings.CheckFact(std::ranges::count(call.history.recordings, recording.recording_id,
-                                        &RecordingHistory::recording_id) == 1,
+  const auto is_of_earlier_meeting = [&](const RecordingHistory& other) {
+    return &other != &recording && other.recording_id == recording.recording_id &&
+           HasMeeting(call.history, call.plan.calls[other.call_index]);
+  };
+  findings.CheckFact(std::ranges::none_of(call.history.recordings, is_of_earlier_meeting),
                      recording.start_response_time, [&] {
                        return fmt::format("call={} recording={}: the starts of two meetings returned it",
                                           own_call.call_id, recording.recording_id);

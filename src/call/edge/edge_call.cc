@@ -19,9 +19,6 @@ constexpr double kMaxPrefetchedFrameRate = 15;
 constexpr size_t kReplayAllowancePerParticipant = 40;
 constexpr size_t kMaxReplayAllowance = 10 * kReplayAllowancePerParticipant;
 constexpr TimeDelta kDataTimeout = 2s;
-// A resume waits this long for the controller, which alone knows whether the participant has left. The
-// client's ICE and DTLS run meanwhile.
-constexpr TimeDelta kResumeAcceptanceTimeout = 300ms;
 constexpr size_t kMaxHeldMessageCount = 1000;
 // Outlasts the interval between two reports and the failover of a controller.
 constexpr TimeDelta kOrphanTimeout = 3s;
@@ -37,8 +34,7 @@ EdgeCall::EdgeCall(const EdgeContext& context, const CallId& call_id)
            std::bind_front(&EdgeCall::RemoveSuperseded, this),
            std::bind_front(&EdgeCall::ApplySettings, this),
            std::bind_front(&EdgeCall::HandleAcknowledgement, this),
-           std::bind_front(&EdgeCall::HandleAcceptance, this),
-           std::bind_front(&EdgeCall::HandleDeferral, this), std::bind_front(&EdgeCall::HandleRejoin, this),
+           std::bind_front(&EdgeCall::HandleAcceptance, this), std::bind_front(&EdgeCall::HandleRejoin, this),
            [this] { return pause_detector_.FindPauseStart(context_.scheduler.GetNow()).has_value(); }}),
       audio_(context, call_id,
              {[this](ParticipantId participant_id) {
@@ -47,8 +43,7 @@ EdgeCall::EdgeCall(const EdgeContext& context, const CallId& call_id)
               },
               std::bind_front(&EdgeCall::PrefetchSpeaker, this)}),
       overview_timer_(context.scheduler, [this] { BroadcastOverview(); }),
-      settings_timer_(context.scheduler, [this] { ApplySettings(); }),
-      admission_timer_(context.scheduler, [this] { AdmitDueMembers(); }) {}
+      settings_timer_(context.scheduler, [this] { ApplySettings(); }) {}
 
 bool EdgeCall::AddMember(const Participant& participant, Member& member, bool is_handover) {
   LocalParticipant& local = participants_[participant.id];
@@ -63,7 +58,7 @@ bool EdgeCall::AddMember(const Participant& participant, Member& member, bool is
     ++max_participant_count_;
   }
   if (FindEviction(participant)) settings_timer_.StartAfter({});
-  if (!is_handover) ScheduleAdmission(local);
+  if (!is_handover) AdmitIfListed(local);
   if (participant.IsResumed()) AddTimelineEvent(TimelineEventType::kParticipantResumed, participant.id, {});
   controller_link_.ScheduleReport();
   return true;
@@ -72,13 +67,15 @@ bool EdgeCall::AddMember(const Participant& participant, Member& member, bool is
 void EdgeCall::CommitHandover(const Participant& participant) {
   if (LocalParticipant* local = FindGeneration(participant.id, participant.generation)) {
     local->is_handover_pending = false;
-    if (!local->is_admitted) ScheduleAdmission(*local);
+    if (!local->is_admitted) AdmitIfListed(*local);
     if (local->is_admitted && local->member != nullptr) local->member->HandleAdmission();
   }
   controller_link_.ScheduleReport();
 }
 
-void EdgeCall::ScheduleAdmission(LocalParticipant& local) {
+// Any other resume waits for the controller, which alone knows whether its session is open. The client's ICE
+// and DTLS run meanwhile.
+void EdgeCall::AdmitIfListed(LocalParticipant& local) {
   if (!controller_link_.IsTracked() || FindEviction(local.participant)) return;
   const auto is_listed = [&](const std::vector<Participant>& participants) {
     return std::ranges::count(participants, local.participant.id, &Participant::id) > 0;
@@ -86,24 +83,6 @@ void EdgeCall::ScheduleAdmission(LocalParticipant& local) {
   const CallState& state = GetState();
   local.is_admitted = local.participant.generation == 1 || is_listed(state.publishers) ||
                       (state.attendees && is_listed(*state.attendees));
-  if (local.is_admitted) return;
-  local.admission_time = context_.scheduler.GetNow() + kResumeAcceptanceTimeout;
-  admission_timer_.StartNoLaterThan(local.admission_time);
-}
-
-void EdgeCall::AdmitDueMembers() {
-  if (!controller_link_.IsTracked()) return;
-  for (auto& [participant_id, local] : participants_) {
-    if (local.is_admitted || local.is_superseded || local.member == nullptr ||
-        local.admission_time == Timestamp::max())
-      continue;
-    if (context_.scheduler.GetNow() < local.admission_time) {
-      admission_timer_.StartNoLaterThan(local.admission_time);
-    } else {
-      local.is_admitted = true;
-      local.member->HandleAdmission();
-    }
-  }
 }
 
 void EdgeCall::HandleRejoin(const Rejoin& rejoin) {
@@ -119,13 +98,6 @@ void EdgeCall::HandleAcceptance(const ConnectionGenerations& generations) {
     local->is_accepted = true;
     if (!std::exchange(local->is_admitted, true) && local->member != nullptr)
       local->member->HandleAdmission();
-  }
-}
-
-void EdgeCall::HandleDeferral(const ConnectionGenerations& generations) {
-  for (const auto& [participant_id, generation] : generations) {
-    if (LocalParticipant* local = FindGeneration(participant_id, generation))
-      local->admission_time = Timestamp::max();
   }
 }
 

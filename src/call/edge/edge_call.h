@@ -139,17 +139,13 @@ class EdgeCall {
     bool is_handover_pending = false;
     bool is_accepted = false;  // By the controller.
     bool is_admitted = false;
-    // From this time on, it is admitted without the controller if the settings are current.
-    Timestamp admission_time = Timestamp::max();
   };
 
   LocalParticipant* FindGeneration(ParticipantId participant_id, uint32_t generation);
   const LocalParticipant* FindGeneration(ParticipantId participant_id, uint32_t generation) const;
-  void ScheduleAdmission(LocalParticipant& local);
-  void AdmitDueMembers();
+  void AdmitIfListed(LocalParticipant& local);
   void HandleRejoin(const Rejoin& rejoin);
   void HandleAcceptance(const ConnectionGenerations& generations);
-  void HandleDeferral(const ConnectionGenerations& generations);
   // Sends the message to its local recipients, or holds it while this node has no lease.
   void DeliverData(const DataMessage& message);
   void FillReport(EdgeReport& report);
@@ -184,7 +180,6 @@ class EdgeCall {
   std::optional<Broadcast<ParticipantList>> participant_list_;
   Timer overview_timer_;
   Timer settings_timer_;
-  Timer admission_timer_;
   std::vector<DataMessage> held_messages_;
   std::vector<SourceId> late_tiles_;
   Timestamp next_sample_time_;

@@ -133,7 +133,6 @@ void ControllerLink::HandleResponse(Result<EdgeReportResponse> response) {
     return std::ranges::count(response->superseded_generations, connection) > 0 ||
            std::ranges::count(response->deferred_generations, connection) > 0;
   });
-  callbacks_.on_deferred(response->deferred_generations);
   callbacks_.on_accepted(std::exchange(reported_generations_, {}));
 }
 

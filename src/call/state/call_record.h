@@ -152,6 +152,9 @@ struct CallHead {
   std::optional<WallTime> stop_request_time;
   // The latest commands of the API by their IDs, the oldest first.
   std::vector<std::pair<uint64_t, CommandResult>> recent_results;
+  // The sessions that were closed in the last seconds, the oldest first. A repeat of their joins must not
+  // open them again.
+  std::vector<std::pair<ParticipantId, WallTime>> closed_sessions;
   // Unless the call is active, nothing of it is needed from this time on.
   WallTime expiry_time;
   Bytes unknown_fields;
@@ -160,7 +163,7 @@ struct CallHead {
   bool IsActive() const { return meeting_number != 0 || end_sequence != 0 || recording; }
   bool operator==(const CallHead&) const = default;
   RONDE_SERIALIZE(controller, sequence, settings_version, meeting_number, end_sequence, presence_time,
-                  recording, stop_request_time, recent_results, expiry_time)
+                  recording, stop_request_time, recent_results, expiry_time, closed_sessions)
 };
 
 class CallRecord {

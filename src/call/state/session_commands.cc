@@ -2,10 +2,17 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "call/state/transition.h"
 
 namespace ronde {
 namespace {
+
+// A join is repeated for about a second.
+constexpr TimeDelta kClosedSessionRetention = 10s;
+// The sessions of two transactions.
+constexpr size_t kMaxClosedSessionCount = 96;
 
 CallEvent& AddSessionEvent(Transition& transition, CallEventType type, const SessionRecord& session) {
   CallEvent& event = transition.AddEvent(type);
@@ -56,6 +63,11 @@ void CloseSession(Transition& transition, const SessionRecord& session, Departur
   if (!session.timeout) ReportDeparture(transition, session, reason, time);
   if (reason == DepartureReason::kRemoved) AddRecordedEviction(transition, session);
   transition.changes.sessions[session.id] = std::nullopt;
+  auto& closed_sessions = transition.head.closed_sessions;
+  std::erase_if(closed_sessions,
+                [&](const auto& entry) { return entry.second + kClosedSessionRetention < transition.now; });
+  if (closed_sessions.size() == kMaxClosedSessionCount) closed_sessions.erase(closed_sessions.begin());
+  closed_sessions.emplace_back(session.id, transition.now);
 }
 
 Status Apply(Transition& transition, const JoinCall& command) {
@@ -72,6 +84,9 @@ Status Apply(Transition& transition, const JoinCall& command) {
   result.eviction =
       transition.record.settings.FindEviction({.id = participant.id, .identity = participant.identity});
   if (result.eviction) return kOk;
+  const auto is_own_session = [&](const auto& entry) { return entry.first == participant.id; };
+  if (std::ranges::any_of(transition.head.closed_sessions, is_own_session))
+    return Error{ErrorCode::kConflict, "the session of this join was closed before the join was answered"};
 
   std::optional<Absence> absence = command.absence;
   if (const SessionRecord* predecessor = transition.record.FindSession(participant.identity)) {
