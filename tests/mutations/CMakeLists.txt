@@ -199,3 +199,37 @@ add_checker_test(failover_admission resume media/policy/placement.cc "if (surplu
                  "if (priority != AdmissionPriority::kFailover && surpluses[index] > deficit)")
 add_checker_test(composite_stall composite_deadline pipeline/encoding/compositor.cc "!output_.CheckLease()"
                  "!output_.CheckLease() || environment_.scheduler.GetNow().time_since_epoch() % 2s < 400ms")
+
+# Wrong answers of the call state. The first random seeds, which the faults suite passes, must violate `promise`.
+function(add_random_faults_test name promise file original replacement)
+  add_mutated_source(${name} ${file} "${original}" "${replacement}")
+  add_mutant(${name} ronde ${name}.cc)
+  add_test(NAME mutation.${name}.mutant_fails COMMAND mutant_${name} simulate --random-faults --seeds 1..30
+                                                      --jobs 2)
+  set_tests_properties(mutation.${name}.mutant_fails PROPERTIES LABELS mutation PASS_REGULAR_EXPRESSION
+                                                                "seed [0-9]+: ${promise}=")
+endfunction()
+
+add_random_faults_test(
+  replaced_event webhooks call/state/session_commands.cc "if (!session.timeout) ReportDeparture"
+  "if (reason != DepartureReason::kReplaced && !session.timeout) ReportDeparture")
+add_random_faults_test(refused_join webhooks call/state/session_commands.cc
+                       "if (result.eviction) return kOk;" "")
+add_random_faults_test(committed_leave webhooks call/protocol/session_link.cc "leaves_.size() >= "
+                       "SIZE_MAX > ")
+add_random_faults_test(
+  ended_session admission call/controller/call_coordinator.cc
+  "if (presence_.HasLeft(participant.id)) return Verdict::kEnded;" "return Verdict::kAccepted;")
+add_random_faults_test(end_stops_recording recording call/state/settings_commands.cc
+                       "StopActiveRecording(transition, StopReason::kCallEnded, now);" "")
+add_random_faults_test(stored_mute moderation call/state/settings_commands.cc "if (command.is_muted)"
+                       "if (false)")
+add_random_faults_test(
+  stored_readmission api call/state/settings_commands.cc "settings.removals.erase(command.identity)"
+  "settings.removals.count(command.identity)")
+add_random_faults_test(
+  commit_before_answer admission call/state/call_store.cc "if (!is_committed) co_return is_committed;"
+  "for (const auto& [number, result] : batch.results) {
+     if (const auto request = requests_.extract(number)) request.mapped().callback(result);
+   }
+   if (!is_committed) co_return is_committed;")

@@ -22,7 +22,8 @@ class AdmissionCheck {
     const LoggedSession* session = log_.FindSession(connection.participant_id);
     if (connection.admitted_time) CheckAdmitted(connection, *session);
     if (!connection.error_code.empty()) CheckError(connection, session);
-    if (connection.is_room || connection.has_link_fault) return;
+    if (connection.has_link_fault) return;
+    if (connection.is_room) return CheckRoomAnswered(connection);
     CheckAnswered(connection, session);
     if (session != nullptr) CheckClosed(connection, *session);
   }
@@ -156,16 +157,27 @@ class AdmissionCheck {
               "was neither admitted nor refused for a cause, without a fault");
       return;
     }
-    // The other promises are for an outage of etcd alone.
-    if (!cluster_.IsMetadataDown(start - kOutageDetectionDelay, end) ||
-        cluster_.HasNodeFault(RunTime::min(), end))
-      return;
+    if (!IsOutageOfEtcdAlone(start, end)) return;
     if (!connection.is_resume) {
       Require(is_prompt && (!is_unavailable || connection.is_refused_for_control_plane), connection,
               "was not refused explicitly without etcd");
     } else if (IsCertainlyOpen(*session, connection)) {
       Require(is_prompt && !is_unavailable, connection, "failed during an outage of etcd");
     }
+  }
+
+  void CheckRoomAnswered(const LoggedConnection& connection) {
+    const RunTime start = connection.send_time;
+    const RunTime end = connection.record->joined_time.value_or(connection.end_time);
+    if (connection.is_resume || !IsOutageOfEtcdAlone(start, end) || connection.record->end_reason == "left")
+      return;
+    Require(connection.record->end_reason.starts_with("status "), connection,
+            "was not refused explicitly without etcd");
+  }
+
+  bool IsOutageOfEtcdAlone(RunTime start, RunTime end) const {
+    return cluster_.IsMetadataDown(start - kOutageDetectionDelay, end) &&
+           !cluster_.HasNodeFault(RunTime::min(), end);
   }
 
   // True if the call's controller must know `session` as open when `resume` arrives.

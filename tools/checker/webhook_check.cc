@@ -206,6 +206,15 @@ class WebhookCheck {
               "its client was admitted later, without an event");
   }
 
+  // An open session may have been lost before its recording started.
+  bool IsConnectedUntil(ParticipantId participant_id, RunTime time) const {
+    const LoggedSession* session = log_.FindSession(participant_id);
+    if (session == nullptr) return false;
+    const LoggedConnection& first = *session->connections.front();
+    return first.admitted_time && first.end_time >= time && !first.has_link_fault &&
+           !cluster_.CanDisconnectNode(first.record->node_id, first.send_time, time);
+  }
+
   void ApplyRecordingStop(const LoggedEvent& event) {
     const auto state = recording_states_.find(event.recording_id);
     Require(state != recording_states_.end() && state->second.empty(), event, "has no start");
@@ -218,7 +227,8 @@ class WebhookCheck {
     } else if (event.reason == "call_ended") {
       Require(log_.is_ended.IsPossible(true, 0s, event.time), event, "no end was requested");
     } else if (event.reason == "participants_left") {
-      Require(open_participants_.empty(), event, "the meeting has participants");
+      const auto is_connected = [&](const auto& entry) { return IsConnectedUntil(entry.second, event.time); };
+      Require(std::ranges::none_of(open_participants_, is_connected), event, "the meeting has participants");
     } else {
       Require(event.reason == "participants_lost", event, "has a reason that the run did not cause");
     }

@@ -178,7 +178,7 @@ void CallCoordinator::HandleCommand(const CommandRequest& request, std::optional
         Error{ErrorCode::kResourceExhausted, fmt::format("call_id={} already has {} waiting starts and stops",
                                                          call_id_, kMaxRecordingRequestCount)});
   }
-  recording_requests_.push_back({request, requester, deadline, std::move(callback)});
+  recording_requests_.push_back({request, requester, request_time_, deadline, std::move(callback)});
   if (recording_requests_.size() == 1) StartRecordingRequest();
 }
 
@@ -228,7 +228,8 @@ void CallCoordinator::StartRecordingRequest() {
 }
 
 Task<Status> CallCoordinator::PrepareStart(RecordingId recording_id, Timestamp deadline) {
-  const Timestamp read_deadline = context_.scheduler.GetNow() + kCommitTimeout;
+  // It counts from the request's arrival, so that waiting starts fail together while etcd is down.
+  const Timestamp read_deadline = recording_requests_.front().arrival_time + kCommitTimeout;
   while (FindRecord() == nullptr || !meeting_.IsPresenceKnown(*FindRecord())) {
     if (context_.scheduler.GetNow() >= (FindRecord() == nullptr ? read_deadline : deadline))
       co_return MakeControlPlaneError(

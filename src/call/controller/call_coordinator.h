@@ -61,6 +61,7 @@ class CallCoordinator {
   struct RecordingRequest {
     CommandRequest request;
     std::optional<ParticipantId> requester;
+    Timestamp arrival_time;
     Timestamp deadline;
     Callback<CommandResponse> callback;
   };
