@@ -225,10 +225,10 @@ add_random_faults_test(end_stops_recording recording call/state/settings_command
 add_random_faults_test(stored_mute moderation call/state/settings_commands.cc "if (command.is_muted)"
                        "if (false)")
 add_random_faults_test(
-  stored_readmission api call/state/settings_commands.cc "settings.removals.erase(command.identity)"
+  stored_readmission admission call/state/settings_commands.cc "settings.removals.erase(command.identity)"
   "settings.removals.count(command.identity)")
 add_random_faults_test(
-  commit_before_answer admission call/state/call_store.cc "if (!is_committed) co_return is_committed;"
+  commit_before_answer api call/state/call_store.cc "if (!is_committed) co_return is_committed;"
   "for (const auto& [number, result] : batch.results) {
      if (const auto request = requests_.extract(number)) request.mapped().callback(result);
    }
