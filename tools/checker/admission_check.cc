@@ -22,7 +22,10 @@ class AdmissionCheck {
     const LoggedSession* session = log_.FindSession(connection.participant_id);
     if (connection.admitted_time) CheckAdmitted(connection, *session);
     if (!connection.error_code.empty()) CheckError(connection, session);
-    if (!connection.is_room && !connection.has_link_fault) CheckAnswered(connection, session);
+    if (connection.has_link_fault) return;
+    if (connection.is_room) return CheckRoomAnswered(connection);
+    CheckAnswered(connection, session);
+    if (session != nullptr) CheckClosed(connection, *session);
   }
 
   // How long clients that were refused in an outage wait after its end.
@@ -62,9 +65,26 @@ class AdmissionCheck {
       return Require(!cluster_.IsMetadataDown(start, end), connection, "was admitted without etcd");
     Require(start < log_.FindExpulsionTime(session), connection,
             "continued a session that a removal or an end had closed");
-    Require(start < FindReplacementTime(session), connection,
+    Require(start < FindSpreadTime(FindReplacementTime(session)), connection,
             "continued a session that a later join had replaced");
-    Require(start < FindLeaveTime(session), connection, "continued a session after its leave");
+    Require(start < FindSpreadTime(FindLeaveTime(session)), connection,
+            "continued a session after its leave");
+  }
+
+  // A resume needs no etcd, so a node that a fault cuts off from a commit may admit it from its earlier
+  // state. Only a removal and an end wait for all nodes.
+  RunTime FindSpreadTime(RunTime commit_time) const {
+    return commit_time == RunTime::max() ? commit_time
+                                         : cluster_.FindRecoveryTime(commit_time, kResumeDeadline);
+  }
+
+  void CheckClosed(const LoggedConnection& connection, const LoggedSession& session) {
+    const RunTime close_time =
+        std::min({FindReplacementTime(session), FindLeaveTime(session), log_.FindExpulsionTime(session)});
+    if (close_time == RunTime::max()) return;
+    Require(
+        connection.end_time - kResumeDeadline <= FindSpreadTime(std::max(close_time, connection.send_time)),
+        connection, "stayed connected after the end of its session");
   }
 
   RunTime FindReplacementTime(const LoggedSession& session) const {
@@ -77,13 +97,12 @@ class AdmissionCheck {
     return time;
   }
 
-  // Returns when the cluster certainly knew that the session had ended other than by a timeout.
+  // Returns when the session had ended other than by a timeout, unless a fault delayed that.
   RunTime FindLeaveTime(const LoggedSession& session) const {
     RunTime time = RunTime::max();
     for (const LoggedConnection* connection : session.connections) {
       if (IsLeaveReliable(*connection, cluster_))
-        time = std::min(
-            time, cluster_.FindRecoveryTime(*connection->record->leave_time, kResumeDeadline) + kLeaveDelay);
+        time = std::min(time, *connection->record->leave_time + kLeaveDelay);
     }
     for (const LoggedEvent& event : log_.events) {
       if (event.type == "participant.left" && event.participant_id == session.participant_id &&
@@ -138,16 +157,27 @@ class AdmissionCheck {
               "was neither admitted nor refused for a cause, without a fault");
       return;
     }
-    // The other promises are for an outage of etcd alone.
-    if (!cluster_.IsMetadataDown(start - kOutageDetectionDelay, end) ||
-        cluster_.HasNodeFault(RunTime::min(), end))
-      return;
+    if (!IsOutageOfEtcdAlone(start, end)) return;
     if (!connection.is_resume) {
       Require(is_prompt && (!is_unavailable || connection.is_refused_for_control_plane), connection,
               "was not refused explicitly without etcd");
     } else if (IsCertainlyOpen(*session, connection)) {
       Require(is_prompt && !is_unavailable, connection, "failed during an outage of etcd");
     }
+  }
+
+  void CheckRoomAnswered(const LoggedConnection& connection) {
+    const RunTime start = connection.send_time;
+    const RunTime end = connection.record->joined_time.value_or(connection.end_time);
+    if (connection.is_resume || !IsOutageOfEtcdAlone(start, end) || connection.record->end_reason == "left")
+      return;
+    Require(connection.record->end_reason.starts_with("status "), connection,
+            "was not refused explicitly without etcd");
+  }
+
+  bool IsOutageOfEtcdAlone(RunTime start, RunTime end) const {
+    return cluster_.IsMetadataDown(start - kOutageDetectionDelay, end) &&
+           !cluster_.HasNodeFault(RunTime::min(), end);
   }
 
   // True if the call's controller must know `session` as open when `resume` arrives.

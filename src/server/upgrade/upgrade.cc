@@ -30,6 +30,11 @@ constexpr int kNodePageSize = 1000;
 // A page of settings at their maximum size fits a message.
 constexpr int kCallPageSize = 64;
 
+// A node without old files may have begun to serve before another one found its own.
+struct UpgradeStepQuery {
+  static constexpr MessageType kType{"upgrade.step_query", Lane::kControl};
+};
+
 struct UpgradeState {
   std::optional<WallTime> finish_time;
 
@@ -54,15 +59,23 @@ TimeDelta GetPollInterval(size_t node_count) {
 
 std::string GetStepKey(NodeId node_id) { return fmt::format("{}{}", kStepPrefix, ToInteger(node_id)); }
 
-// Does nothing unless an upgrade is in progress.
+int ParseStepCount(const MetadataEntry& entry) { return entry.value.empty() ? 0 : entry.value[0] - '0'; }
+
+// Does nothing unless an upgrade is in progress. The count only rises, although a write can be delayed.
 Task<bool> PublishStepCount(MigrationContext& context, int step_count) {
-  const std::vector<MetadataEntry> state = co_await ReadState(context);
-  if (state.empty() || FindFinishTime(state)) co_return true;
-  const MetadataTransaction transaction{
-      {{std::string(kStateKey), state.front().revision}},
-      {{GetStepKey(context.recording.GetSelfId()), std::to_string(step_count)}}};
-  co_await context.ExecuteTransaction(transaction);
-  co_return true;
+  const std::string key = GetStepKey(context.recording.GetSelfId());
+  const MetadataTransaction reads{.reads = {{std::string(kStateKey)}, {key}}};
+  while (true) {
+    const MetadataResponse response = co_await context.ExecuteTransaction(reads);
+    const std::vector<MetadataEntry>& state = response.reads.at(0);
+    const std::vector<MetadataEntry>& steps = response.reads.at(1);
+    if (state.empty() || FindFinishTime(state) || (!steps.empty() && ParseStepCount(steps[0]) >= step_count))
+      co_return true;
+    const MetadataTransaction transaction{
+        {{state[0].key, state[0].revision}, {key, steps.empty() ? 0 : steps[0].revision}},
+        {{key, std::to_string(step_count)}}};
+    co_await context.ExecuteTransaction(transaction);
+  }
 }
 
 // Returns true if every known node has done `step_count` steps, and false if the upgrade continues without.
@@ -75,8 +88,7 @@ Task<bool> WaitForNodes(MigrationContext& context, int step_count) {
     if (state.empty() || FindFinishTime(state)) co_return false;
     const std::vector<MetadataEntry> step_entries = co_await context.ReadPrefix(step_prefix, kNodePageSize);
     std::map<std::string, int> step_counts;
-    for (const MetadataEntry& entry : step_entries)
-      step_counts[entry.key] = entry.value.empty() ? 0 : entry.value[0] - '0';
+    for (const MetadataEntry& entry : step_entries) step_counts[entry.key] = ParseStepCount(entry);
     const TimeDelta elapsed_time = context.scheduler.GetNow() - context.recording.start_time;
     std::vector<uint32_t> missing_ids;
     bool must_wait = false;
@@ -88,6 +100,8 @@ Task<bool> WaitForNodes(MigrationContext& context, int step_count) {
       if (count != step_counts.end() && count->second >= step_count) continue;
       missing_ids.push_back(ToInteger(node_id));
       const bool is_running = count != step_counts.end() && context.recording.IsNodeLive(node_id);
+      if (count == step_counts.end() && context.recording.IsNodeLive(node_id))
+        context.recording.messenger.Send(node_id, UpgradeStepQuery());
       must_wait |= elapsed_time < (is_running ? kSlowNodeTimeout : kAbsentNodeTimeout);
     }
     if (!missing_ids.empty() && (!must_wait || context.scheduler.GetNow() >= next_log_time)) {
@@ -198,7 +212,7 @@ Task<bool> IsFirstNode(MigrationContext& context) {
   co_return true;
 }
 
-Task<bool> MigrateLateDisk(MigrationContext context, bool needs_cleanup) {
+Task<bool> MigrateLateDisk(MigrationContext& context, bool needs_cleanup) {
   co_await MigrateFilesWithRetries(context);
   if (needs_cleanup) co_await DeleteProgress(context);
   co_return true;
@@ -218,7 +232,12 @@ Upgrade::Upgrade(const RecordingEnvironment& environment, bool has_webhooks,
 }
 
 void Upgrade::MigrateRemainingFiles(RecordingService& recording_service) {
-  tasks_.AddTask(MigrateLateDisk(CreateContext(recording_service), needs_cleanup_));
+  MigrationContext& context = late_context_.emplace(CreateContext(recording_service));
+  tasks_.AddTask(MigrateLateDisk(context, needs_cleanup_));
+  query_handler_ = environment_.messenger.RegisterHandler<UpgradeStepQuery>(
+      [this, &context](const MessageSender&, const UpgradeStepQuery&) {
+        if (!std::exchange(has_answered_query_, true)) tasks_.AddTask(PublishStepCount(context, 2));
+      });
 }
 
 MigrationContext Upgrade::CreateContext(RecordingService& recording_service) const {
@@ -230,7 +249,7 @@ Task<Upgrade::Need> Upgrade::FindNeed() {
   TaskSet listing_tasks(environment_.scheduler);
   listing_tasks.AddTask(legacy::ListFiles(environment_.disk),
                         [callback = listings.CreateCallback()](const auto& files) mutable {
-                          callback(files && !files->empty());
+                          callback(files && std::ranges::any_of(*files, legacy::HasContentToMigrate));
                         });
   Timer listing_timer(environment_.scheduler,
                       [callback = listings.CreateCallback()]() mutable { callback(false); });
