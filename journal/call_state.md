@@ -12,7 +12,7 @@ The roster, the meeting tracker and the webhook log each reconstructed presence 
 |---|---|
 | Keep patching | Rejected: copies on "the next nodes in hash order" have no intersecting quorums, so a patch only narrows a window. |
 | A replicated log on the media nodes | Not built. It needs five voters, and every restart with an old disk becomes a reconfiguration. Its one gain is joins while three control hosts are down. |
-| etcd as the only authority | Chosen. `call_state_throughput.md` has what five members commit. |
+| etcd as the only authority | Chosen. `call_state_on_etcd.md` has what five members commit. |
 
 ## Decisions inside the design
 

@@ -41,14 +41,19 @@ endfunction()
 add_mutation_test(edge_epoch_check relay_test StreamRouterTest.RejectsDelayedFramesOfOlderEpoch
                   pipeline/relay/relay_stream.cc "location.epoch < location_->epoch" "false")
 add_mutation_test(
+  head_revision call_state_test CallStoreTest.OutdatedStoreNeitherAdmitsNorRefusesFromItsCopy
+  call/state/call_store.cc "head_key, *head_revision_"
+  "head_key, -1, MetadataCondition::Comparison::kNotEqual")
+add_mutation_test(
+  registered_controller call_state_test CallStoreTest.RevokedNodeCommitsNothing call/state/call_store.cc
+  "MakeRegisteredCondition(context_.membership.GetSelf().identity)" "MetadataCondition{\"absent\"}")
+add_mutation_test(
   settings_before_state integration_test ServerApiTest.RemovalSurvivesFailoverAndRestartOfEveryNode
-  call/controller/settings_loader.cc "ready_timer_.StartAfter(kReadyTimeout)" "MarkReady()")
+  call/controller/call_controller.cc "ApplySettings(record->settings)" "static_cast<void>(record)")
 add_mutation_test(
-  complete_settings_copy integration_test ServerApiTest.ControllerWithoutCopyOfSettingsWaitsForMetadataStore
-  call/controller/settings_loader.cc "!cache_.IsComplete(call_id_)" "false")
-add_mutation_test(
-  meeting_note integration_test ArmedRecordingTest.MeetingDuringMetadataOutageCountsAfterLossOfItsNode
-  call/protocol/meeting_note.cc "kOtherHolderCount = 4" "kOtherHolderCount = 0")
+  binding_in_join integration_test FirstAdmissionTest.MeetingCountsIfItsOnlyNodeCrashes
+  call/state/session_commands.cc "AddRecordedEntry(transition, session, absence, command.has_media)"
+  "static_cast<void>(0)")
 add_mutation_test(
   webhook_acknowledgement integration_test WebhookTest.SuccessorDeliversQueueAndEndOfCallThatHadOneNode
   gateway/webhook/outbox_shard.cc "if (status) deleter.AddKeys" "deleter.AddKeys")
@@ -95,11 +100,10 @@ add_mutation_test(
   recording/upload/upload_attempt.cc "ComputeHash(*data) == range.hash" "true")
 add_mutation_test(
   next_meeting integration_test RecordingLifecycleTest.ContinuesWhenParticipantResumesAfter100Seconds
-  call/controller/meeting_binding.cc "meeting.start_time <= max_join_time_" "true")
+  call/controller/recorded_meeting.cc "!recording->exclusion || HasContinued(*recording)" "true")
 add_mutation_test(
-  recording_announcer integration_test
-  RecordingLifecycleTest.StartHoldsWhenNodeFailsBetweenItsWriteAndItsNotice
-  call/controller/recording_announcer.cc "kAnnouncerCount = 2" "kAnnouncerCount = 0")
+  call_waker integration_test RecordingLifecycleTest.RecordingOfCallThatNobodyJoinsEndsAfterADay
+  call/controller/call_waker.cc "kWatcherCount = 2" "kWatcherCount = 0")
 add_mutation_test(
   restored_generation integration_test
   RecordingLifecycleTest.RestoreOfMetadataKeepsLaterStopsStartsAndDeletions
@@ -158,8 +162,8 @@ add_mutation_test(
   unknown_edges integration_test UnreportedEdgeTest.RemovalWaitsForEdgeThatNewControllerDoesNotKnow
   gateway/api/settings_publisher.cc "response->may_have_unknown_edges" "false")
 add_mutation_test(
-  pending_settings integration_test StaleViewTest.RemovalThatStoreAppliesAfterItsRequestHasFailedTakesEffect
-  gateway/api/settings_publisher.cc "!context_.membership.IsResponsibleFor(kReconcilerKey)" "true")
+  unknown_outcome integration_test StaleViewTest.RemovalThatStoreAppliesAfterItsRequestHasFailedTakesEffect
+  call/state/call_store.cc "needs_fence_ |= !response && batch.needs_write" "needs_read_ = response.IsOk()")
 add_mutation_test(
   maintenance_sequence integration_test StaleViewTest.ConcurrentDecommissionsLeaveThreeNodes
   server/node/maintenance_routes.cc "transaction.writes.push_back({std::string(kSequenceKey), \"\"})"
