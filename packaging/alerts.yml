@@ -72,6 +72,11 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} lacks the capacity for its clients, and sends them less video."
+      - alert: RondeRecordingCatalogIncomplete
+        expr: max(ronde_is_recording_catalog_complete) == 0
+        labels: { severity: critical }
+        annotations:
+          summary: etcd was restored. Recordings are unavailable until "ronde cluster restore" has completed.
       - alert: RondeRecordingsDegraded
         expr: sum(ronde_degraded_recordings) > 0
         for: 5m

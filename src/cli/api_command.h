@@ -43,6 +43,8 @@ ApiSubcommand AddApiSubcommand(CLI::App& parent, const char* name, const char* d
 void AddCallSubcommands(CLI::App& call);
 void AddExplainSubcommand(CLI::App& call);
 void AddNodeListSubcommand(CLI::App& node);
+void AddRestoreSubcommand(CLI::App& cluster);
+void AddPinConfirmationSubcommand(CLI::App& sip);
 void AddMaintenanceSubcommands(CLI::App& node);
 
 }  // namespace ronde

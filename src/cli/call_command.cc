@@ -91,7 +91,8 @@ class DemoCall {
                                          .identity = fmt::format("demo-{:016x}", loop_.GenerateRandom()),
                                          .name = std::move(name),
                                          .layout = options_.layout,
-                                         .expiry_time = loop_.GetWallTime() + kTokenLifetime},
+                                         .expiry_time = loop_.GetWallTime() + kTokenLifetime,
+                                         .issue_time = loop_.GetWallTime()},
                                         token_key_);
     participant.on_rejected = [this](const Error& cause) { error_ = cause; };
     participants_.emplace_back(environment_, std::move(participant));

@@ -59,6 +59,8 @@ Result<int> PrintClusterStatus(const ApiOptions& options) {
       {"Recordings",
        fmt::format("{} calls recorded, {} not being saved, {} lack a copy", get("/load/recorded_call_count"),
                    get("/load/unsaved_recording_count"), get("/load/degraded_recording_count"))});
+  if (status->at("is_recording_catalog_complete") == false)
+    table.AddRow({"Recording catalog", "unavailable until \"ronde cluster restore\" has completed it"});
   for (const auto& [title, key] :
        {std::pair("Not being saved", "unsaved_recordings"), {"Lacking a copy", "degraded_recordings"}}) {
     if (!status->at(key).as_array().empty()) table.AddRow({title, FormatCell(status->at(key))});
@@ -77,8 +79,10 @@ void AddNodeListSubcommand(CLI::App& node) {
 }
 
 void AddClusterCommand(CLI::App& app) {
-  AddApiSubcommand(*app.add_subcommand("cluster", "Inspect the whole cluster")->require_subcommand(1),
-                   "status", "Summarise nodes, slots, calls and recordings", PrintClusterStatus);
+  CLI::App& cluster =
+      *app.add_subcommand("cluster", "Inspect or restore the whole cluster")->require_subcommand(1);
+  AddApiSubcommand(cluster, "status", "Summarise nodes, slots, calls and recordings", PrintClusterStatus);
+  AddRestoreSubcommand(cluster);
 }
 
 }  // namespace ronde

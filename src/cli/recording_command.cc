@@ -1,10 +1,8 @@
 #include <fmt/chrono.h>
 #include <fmt/format.h>
-#include <unistd.h>
 
 #include <boost/json/serialize.hpp>
 #include <cstdio>
-#include <thread>
 
 #include "cli/cluster_client.h"
 #include "cli/command.h"
@@ -18,8 +16,6 @@ namespace json = boost::json;
 
 // Verification reads every copy of every segment before it answers.
 constexpr TimeDelta kVerifyTimeout = 1h;
-// After a restore of etcd, the list is incomplete until the nodes have returned their recordings.
-constexpr TimeDelta kCompleteListTimeout = 90s;
 
 struct RecordingOptions {
   ClusterClient client;
@@ -82,23 +78,6 @@ std::string FormatRecordingTable(const json::array& recordings) {
   return table;
 }
 
-bool IsComplete(const json::value& listing) {
-  const json::value* is_complete = listing.as_object().if_contains("is_complete");
-  return is_complete == nullptr || *is_complete == true;
-}
-
-// Returns the last incomplete listing after `kCompleteListTimeout`.
-Result<json::value> WaitForCompleteListing(const RecordingOptions& options, const std::string& target) {
-  const auto deadline = std::chrono::steady_clock::now() + kCompleteListTimeout;
-  for (bool is_first = true;; is_first = false) {
-    Result<json::value> listing = options.client.ReadAllPages(target, "recordings");
-    if (!listing || IsComplete(*listing) || std::chrono::steady_clock::now() >= deadline) return listing;
-    if (is_first && isatty(STDERR_FILENO) != 0)
-      fmt::print(stderr, "The list is incomplete; waiting for up to {} s\n", kCompleteListTimeout / 1s);
-    std::this_thread::sleep_for(2s);
-  }
-}
-
 Result<int> ListRecordings(const RecordingOptions& options) {
   if (const Status status = ValidateCallId(options.id); !status && !options.id.empty())
     return status.GetError();
@@ -108,14 +87,14 @@ Result<int> ListRecordings(const RecordingOptions& options) {
     const auto now = std::chrono::floor<TimeDelta>(std::chrono::system_clock::now().time_since_epoch());
     target += fmt::format("started_from_us={}&", (now - FromSeconds(*options.max_age_hours * 3600)).count());
   }
-  const Result<json::value> listing = WaitForCompleteListing(options, target);
+  const Result<json::value> listing = options.client.ReadAllPages(target, "recordings");
   if (!listing) return listing.GetError();
   const json::array& recordings = listing->at("recordings").as_array();
   PrintResponse(options, recordings, FormatRecordingTable(recordings));
-  if (IsComplete(*listing)) return 0;
+  if (listing->at("is_complete") == true) return 0;
   return Error{ErrorCode::kDataCorrupted,
-               "the list may be incomplete: etcd was just restored, or the node cannot decode a record (see "
-               "recording_record_unreadable in the logs)"};
+               "the list is incomplete: the node cannot decode a record (see recording_record_unreadable in "
+               "the logs)"};
 }
 
 Result<int> VerifyRecording(const RecordingOptions& options) {
@@ -132,8 +111,7 @@ Result<int> VerifyRecording(const RecordingOptions& options) {
       options.id, is_intact ? "intact" : "not intact", GetText(*report, "health"), get_count("segment_count"),
       unreadable_count, get_count("intact_copies"), get_count("corrupt_copies"), get_count("missing_copies"),
       get_count("unreachable_copies"));
-  // A node of release 0.2.0 omits the field.
-  if (report->as_object().contains("unrecovered_ledgers") && get_count("unrecovered_ledgers") > 0) {
+  if (get_count("unrecovered_ledgers") > 0) {
     text += fmt::format("\n{} failed writers may have saved further segments, which are not recovered yet",
                         get_count("unrecovered_ledgers"));
   }

@@ -1,7 +1,6 @@
 #include <fmt/format.h>
 
-#include "cli/cluster_client.h"
-#include "cli/command.h"
+#include "cli/api_command.h"
 #include "rtc/sip/sip_credentials.h"
 
 namespace ronde {
@@ -59,6 +58,7 @@ void AddSipCommand(CLI::App& app) {
     SetCommandHandler(*command,
                       [options, is_pin = command == &pin] { return PrintSecret(*options, is_pin); });
   }
+  AddPinConfirmationSubcommand(sip);
 }
 
 }  // namespace ronde

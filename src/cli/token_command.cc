@@ -17,8 +17,8 @@ struct TokenOptions {
 
 Result<int> PrintToken(const TokenOptions& options) {
   JoinClaims claims = options.claims;
-  claims.expiry_time =
-      std::chrono::floor<TimeDelta>(std::chrono::system_clock::now()) + options.lifetime_s * 1s;
+  claims.issue_time = std::chrono::floor<TimeDelta>(std::chrono::system_clock::now());
+  claims.expiry_time = *claims.issue_time + options.lifetime_s * 1s;
   if (const Status status = ValidateJoinClaims(claims); !status) return status.GetError();
   const Result<ClusterKeys> keys = options.client.LoadKeys();
   if (!keys) return keys.GetError();

@@ -25,7 +25,8 @@ Status PrintJoinUrls(const LocalCluster& cluster, const LocalClusterOptions& opt
     const JoinClaims claims{.call_id = CallId(kDemoCallId),
                             .identity = fmt::format("guest-{}", index + 1),
                             .expiry_time = now + kDemoTokenLifetime,
-                            .can_record = true};
+                            .can_record = true,
+                            .issue_time = now};
     const std::string token = CreateJoinToken(claims, cluster.GetKeys().token_key);
     const Result<std::string> url = LoadLocalNodeUrl(options.data_directory, index % options.node_count);
     if (!url) return url.GetError();

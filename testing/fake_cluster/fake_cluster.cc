@@ -67,6 +67,7 @@ void FakeCluster::StartIncarnation(FakeNode& node) {
 
   node.socket = node.host.BindDatagramSocket(kPeerPort);
   node.membership = std::make_unique<FakeMembership>(node.record);
+  node.membership->SetRestore(restore_);
   node.messenger = std::make_unique<Messenger>(node.host, *node.socket, AsBytes(kClusterKey), node.counters);
   node.membership_attachment = node.messenger->AttachMembership(*node.membership);
   for (const FakeNode& other : nodes_) node.membership->AddNode(other.record);

@@ -46,7 +46,10 @@ class FakeCluster {
   // itself is not told and keeps its lease, like a stale writer; see `FakeMembership::SetLease`.
   void RevokeNode(size_t index);
   // Applies to later incarnations.
-  void RaiseGeneration() { ++generation_; }
+  void RaiseGeneration(std::optional<RestoreRecord> restore = {}) {
+    ++generation_;
+    restore_ = std::move(restore);
+  }
 
  private:
   void StartIncarnation(FakeNode& node);
@@ -56,6 +59,7 @@ class FakeCluster {
   std::deque<FakeNode> nodes_;
   std::set<NodeIdentity> revoked_nodes_;
   uint32_t generation_ = 0;
+  std::optional<RestoreRecord> restore_;
 };
 
 }  // namespace ronde::simulation

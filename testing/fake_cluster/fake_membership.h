@@ -12,6 +12,7 @@ class FakeMembership : public Membership {
  public:
   explicit FakeMembership(NodeRecord self) : self_(std::move(self)), live_nodes_{self_} {}
 
+  using Membership::SetRestore;
   // Revokes an earlier incarnation of the node first.
   void AddNode(const NodeRecord& node);
   void RevokeNode(NodeIdentity node);

@@ -145,6 +145,16 @@ void SimulatedMetadataService::SetAvailable(bool is_available) {
   SendMissingSnapshots();
 }
 
+void SimulatedMetadataService::RestoreSnapshot(const Snapshot& snapshot) {
+  RONDE_CHECK(!is_available_);
+  revision_ = snapshot.revision;
+  entries_ = snapshot.entries;
+  for (auto& [watch_id, watch] : watches_) {
+    watch.needs_snapshot = true;
+    watch.missed_changes.clear();
+  }
+}
+
 void SimulatedMetadataService::SetReachable(const SimulatedHost& host, bool is_reachable) {
   if (is_reachable) {
     unreachable_ips_.erase(host.GetIp());

@@ -28,6 +28,11 @@ class SimulatedMetadataService {
     ServiceQueue::Cost busy_time{};
   };
 
+  struct Snapshot {
+    Revision revision = 0;
+    std::map<std::string, MetadataEntry> entries;
+  };
+
   explicit SimulatedMetadataService(SimulatedWorld& world) : world_(world) {}
 
   // Adds the commit latency and the throughput limit of a real etcd cluster.
@@ -59,6 +64,10 @@ class SimulatedMetadataService {
   Result<MetadataResponse> ApplyTransaction(const MetadataTransaction& transaction);
   std::vector<MetadataEntry> ReadRange(const MetadataRange& range) const;
   uint64_t GetTransactionCount() const { return transaction_count_; }
+
+  // As a restore of etcd, it takes the revision back too. The service must be unavailable.
+  void RestoreSnapshot(const Snapshot& snapshot);
+  Snapshot TakeSnapshot() const { return {revision_, entries_}; }
 
   std::unique_ptr<BatchMetadataStore> CreateClient(SimulatedHost& host);
   // Makes `SetReachable` and `SetWatchesStalled` apply to a `store` of `host` that has another path here.

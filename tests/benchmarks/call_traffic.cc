@@ -21,10 +21,10 @@ constexpr TimeDelta kRetryDelay = 50ms;
 constexpr TimeDelta kRevocationDelay = 600ms;
 constexpr TimeDelta kTakeoverSpread = 200ms;
 // Not the real prefix, whose nodes the monitors would revoke for their missing heartbeats.
-constexpr std::string_view kNodePrefix = "/ronde/benchmark_nodes/";
+constexpr std::string_view kBenchmarkNodePrefix = "/ronde/benchmark_nodes/";
 
 std::string FormatCallId(size_t index) { return fmt::format("meeting-{:016x}", index * 0x9e3779b97f4a7c15); }
-std::string FormatNodeKey(size_t index) { return fmt::format("{}{}", kNodePrefix, index); }
+std::string FormatNodeKey(size_t index) { return fmt::format("{}{}", kBenchmarkNodePrefix, index); }
 std::string FormatCallPrefix(std::string_view id) { return fmt::format("/ronde/calls/{}/", id); }
 std::string FormatHeadKey(std::string_view id) { return FormatCallPrefix(id) + "head"; }
 std::string FormatHead(int64_t committed_count) { return fmt::format("{:<{}}", committed_count, kHeadSize); }
@@ -56,7 +56,7 @@ CallTraffic::CallTraffic(Scheduler& scheduler, const std::vector<MetadataStore*>
     : scheduler_(scheduler), random_engine_(seed), arrival_timer_(scheduler, [this] { AddDueCommands(); }) {
   for (MetadataStore* store : stores) {
     nodes_.push_back({store});
-    watches_.push_back(store->WatchPrefix(std::string(kNodePrefix), [](const MetadataChanges&) {}));
+    watches_.push_back(store->WatchPrefix(std::string(kBenchmarkNodePrefix), [](const MetadataChanges&) {}));
   }
   std::vector<double> weights;
   for (size_t index = 0; index < kCallsPerNode * nodes_.size(); ++index) {

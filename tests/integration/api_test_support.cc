@@ -50,9 +50,11 @@ std::string CreatePublisherSdp(Scheduler& scheduler) {
 
 ScriptedParticipant::ScriptedParticipant(simulation::SimulatedHost& host, const ClusterEndpoints& endpoints,
                                          const CallId& call_id, const std::string& identity)
-    : join_token(CreateJoinToken(
-          {.call_id = call_id, .identity = identity, .expiry_time = host.GetWallTime() + 100h},
-          endpoints.keys.token_key)),
+    : join_token(CreateJoinToken({.call_id = call_id,
+                                  .identity = identity,
+                                  .expiry_time = host.GetWallTime() + 100h,
+                                  .issue_time = host.GetWallTime()},
+                                 endpoints.keys.token_key)),
       host_(host),
       endpoints_(endpoints) {}
 
@@ -205,6 +207,17 @@ std::string ApiTest::WaitForEviction(ScriptedParticipant& participant) {
 
 int ApiTest::FindController(const CallId& call_id) {
   return RequestJson("GET", "/v1/calls/" + call_id).at("controller_node").to_number<int>();
+}
+
+void ApiTest::RestoreBackup(const simulation::SimulatedMetadataService::Snapshot& backup) {
+  world_.RunFor(2s);
+  cluster_.RestoreBackup(backup);
+  world_.RunFor(6s);
+}
+
+void ApiTest::CompleteCatalog(std::string_view lost_nodes) {
+  const std::string body = fmt::format(R"({{"nodes": [0, 1, 2, 3, 4], "lost_nodes": {}}})", lost_nodes);
+  EXPECT_EQ(RequestJson("POST", "/v1/cluster/restore", body).at("is_complete"), true);
 }
 
 void ApiTest::RestartAllNodes(EventDisk disk) {

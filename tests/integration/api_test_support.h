@@ -84,6 +84,10 @@ class ApiTest : public testing::Test {
   // Runs until the participant's connection is closed, and returns the reason of its error.
   std::string WaitForEviction(ScriptedParticipant& participant);
   int FindController(const CallId& call_id = "call");
+  // Returns once the nodes have registered in the new generation.
+  void RestoreBackup(const simulation::SimulatedMetadataService::Snapshot& backup);
+  // `lost_nodes` is a JSON array.
+  void CompleteCatalog(std::string_view lost_nodes = "[]");
   void RestartAllNodes(EventDisk disk = EventDisk::kEmpty);
 
   // Returns the HTTP status with which the receiver answers. Zero loses the answer to a request that it

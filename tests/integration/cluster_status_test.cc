@@ -1,6 +1,5 @@
 #include "cluster/membership/known_node.h"
 #include "cluster/membership/membership_keys.h"
-#include "testing/known_issue.h"
 #include "tests/integration/api_test_support.h"
 
 namespace ronde::tools {
@@ -18,35 +17,21 @@ class ClusterStatusTest : public ApiTest {
       states.emplace_back(node.at("state").as_string());
     return states;
   }
-
-  void DecommissionAndRestore(MetadataTransaction restore) {
-    RequestJson("POST", "/v1/nodes/4/decommission");
-    world_.RunFor(4s);
-    ASSERT_EQ(ListStates().at(4), "decommissioned");
-    restore.writes.push_back({std::string(kClusterGenerationKey), "1"});
-    for (int index = 0; index < 4; ++index) {
-      cluster_.KillNode(index);
-      restore.writes.push_back({GetNodeKey(static_cast<NodeId>(index))});
-    }
-    ASSERT_TRUE(world_.GetMetadataService().ApplyTransaction(restore));
-    for (int index = 0; index < 4; ++index) ASSERT_TRUE(cluster_.RestartNode(index, EventDisk::kKept));
-    world_.RunFor(5s);
-  }
 };
 
-TEST_F(ClusterStatusTest, DecommissionAfterTheBackupIsNoFailure) {
-  MetadataTransaction restore;
-  for (const MetadataEntry& entry : world_.GetMetadataService().ReadRange({GetKnownNodeKey(NodeId{4})}))
-    restore.writes.push_back({entry.key, entry.value});
-  ASSERT_EQ(restore.writes.size(), 1);
-  DecommissionAndRestore(restore);
-  ExpectKnownIssue("OP-43", ListStates().at(4) != "failed");
-}
-
-TEST_F(ClusterStatusTest, DecommissionOfEarlierGenerationIsReportedAsStop) {
-  DecommissionAndRestore({});
-  EXPECT_EQ(ListStates().at(4), "stopped");
-  EXPECT_EQ(RequestJson("GET", "/v1/nodes/4/maintenance").at("state"), "stopped");
+// The backup is from before or after the decommission, and the node may have run again after either.
+TEST_F(ClusterStatusTest, NodeThatHasNotRegisteredSinceARestoreIsUnknown) {
+  std::vector backups = {world_.GetMetadataService().TakeSnapshot()};
+  RequestJson("POST", "/v1/nodes/4/decommission");
+  world_.RunFor(4s);
+  ASSERT_EQ(ListStates().at(4), "decommissioned");
+  backups.push_back(world_.GetMetadataService().TakeSnapshot());
+  for (const auto& backup : backups) {
+    RestoreBackup(backup);
+    EXPECT_THAT(ListStates(), ElementsAre("ready", "ready", "ready", "ready", "unknown"));
+    EXPECT_EQ(RequestJson("GET", "/v1/cluster").at("failed_nodes"), json::array());
+    EXPECT_EQ(RequestJson("GET", "/v1/nodes/4/maintenance").at("state"), "stopped");
+  }
 }
 
 TEST_F(ClusterStatusTest, ListsNodesThatHaveLeftWithTheirCause) {

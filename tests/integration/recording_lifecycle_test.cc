@@ -218,44 +218,6 @@ TEST_F(RecordingLifecycleTest, SaysWithin5SecondsThatItIsNotBeingSaved) {
   EXPECT_EQ(GetField("health"), "ok");
 }
 
-TEST_F(RecordingLifecycleTest, RestoreOfMetadataKeepsLaterStopsStartsAndDeletions) {
-  simulation::SimulatedMetadataService& metadata = world_.GetMetadataService();
-  Join("bob", 3, "other");
-  const auto record_other_call = [&] {
-    const std::string path = StartRecording("other");
-    world_.RunFor(3s);
-    RequestJson("POST", path + "/stop");
-    return path;
-  };
-  const std::string deleted_path = record_other_call();
-  std::map<std::string, std::optional<std::string>> backup;
-  for (const char* prefix : {"recordings/", "active-recordings/"}) {
-    for (const MetadataEntry& entry : metadata.ReadRange({prefix, true})) backup[entry.key] = entry.value;
-  }
-  RequestJson("POST", path_ + "/stop");
-  const json::value expected_recording = RequestJson("GET", path_);
-  const std::string later_path = record_other_call();
-  RequestJson("DELETE", deleted_path);
-  world_.RunFor(1s);
-
-  for (int index = 0; index < kNodeCount; ++index) cluster_.KillNode(index);
-  for (const std::string_view prefix : {"recordings/", "/ronde/membership/nodes/"}) {
-    for (const MetadataEntry& entry : metadata.ReadRange({std::string(prefix), true}))
-      backup.try_emplace(entry.key);
-  }
-  backup[std::string(kClusterGenerationKey)] = "1";
-  for (const auto& [key, value] : backup) ASSERT_TRUE(metadata.ApplyTransaction({.writes = {{key, value}}}));
-  for (int index = 0; index < kNodeCount; ++index) ASSERT_TRUE(cluster_.RestartNode(index, EventDisk::kKept));
-  ASSERT_TRUE(cluster_.WaitUntilReady());
-  alice_.Connect(0);
-  world_.RunFor(10s);
-
-  EXPECT_EQ(RequestJson("GET", path_), expected_recording);
-  RequestJson("GET", deleted_path, "", 404);
-  EXPECT_EQ(RequestJson("POST", later_path + "/verify").at("is_intact"), true);
-  RequestJson("DELETE", later_path);
-}
-
 TEST_F(RecordingLifecycleTest, LostParticipantKeepsRecordingOpenAfterOthersHaveLeft) {
   const int edge = controller_ == 3 ? 4 : 3;
   ScriptedParticipant& bob = Join("bob", edge);

@@ -89,7 +89,7 @@ add_mutation_test(
   recording/repair/fragment_repair.cc "record.trim_count != trim_count_" "false")
 add_mutation_test(
   tombstone_copy recording_service_test StorageFaultTest.OldDiskDoesNotRestoreRecordingWhoseTombstoneIsGone
-  recording/repair/catalog_restore.cc "MergeRecord(entry.second, *record);" "")
+  recording/repair/disk_merge.cc "MergeRecord(entry.second, *record);" "")
 add_mutation_test(
   upload_verification recording_service_test UploadTest.KeepsReplicasWhileStoreCorruptsUploads
   recording/upload/upload_attempt.cc "ComputeHash(*data) == range.hash" "true")
@@ -101,9 +101,11 @@ add_mutation_test(
   RecordingLifecycleTest.StartHoldsWhenNodeFailsBetweenItsWriteAndItsNotice
   call/controller/recording_announcer.cc "kAnnouncerCount = 2" "kAnnouncerCount = 0")
 add_mutation_test(
-  restored_generation integration_test
-  RecordingLifecycleTest.RestoreOfMetadataKeepsLaterStopsStartsAndDeletions
-  recording/repair/catalog_restore.cc "record.PredatesGeneration(context.GetClusterGeneration())" "false")
+  catalog_completion recording_service_test RestoreTest.RequestsAreUnavailableUntilTheCatalogIsCompleted
+  recording/catalog/recording_catalog.cc "if (!completeness) co_return completeness.GetError();" "")
+add_mutation_test(
+  restored_recording_stop recording_service_test RestoreTest.StopsRecordingWhoseNodesAreAllDeclaredLost
+  recording/repair/catalog_rebuild.cc "status = co_await StopActiveRecordings();" "status = kOk;")
 add_mutation_test(
   order_filter forwarding_test StreamSwitcherTest.SkipsFramesThatConsumerReceivedElsewhere
   pipeline/forwarding/stream_switcher.cc "!last_position_ || position > AddMargin(*last_position_, margin)"

@@ -34,7 +34,8 @@ JoinClaims CreateJoinClaims(const ClientEnvironment& environment, ClientIndex cl
   JoinClaims claims{.call_id = call.call_id,
                     .identity = environment.plan.GetIdentity(client_index),
                     .layout = std::string(GetLayoutName(group.view)),
-                    .expiry_time = environment.scheduler.GetWallTime() + kTokenLifetime};
+                    .expiry_time = environment.scheduler.GetWallTime() + kTokenLifetime,
+                    .issue_time = environment.scheduler.GetWallTime()};
   if (group.encoder_node) claims.encoder_node = static_cast<NodeId>(*group.encoder_node);
   return claims;
 }

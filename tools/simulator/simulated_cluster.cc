@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "cluster/membership/membership_keys.h"
 #include "tools/speech_stamp/speech_stamp.h"
 
 namespace ronde::tools {
@@ -287,6 +288,18 @@ Status SimulatedCluster::RestartControlHost(int host_index) {
   StartMonitor(host_index);
   UpdateMetadataAvailability();
   return kOk;
+}
+
+void SimulatedCluster::RestoreBackup(const simulation::SimulatedMetadataService::Snapshot& backup) {
+  const auto host_count = static_cast<int>(control_hosts_.size());
+  for (int index = 0; index < host_count; ++index) KillControlHost(index);
+  simulation::SimulatedMetadataService& metadata = world_.GetMetadataService();
+  metadata.RestoreSnapshot(backup);
+  for (const MetadataEntry& entry : metadata.ReadRange({std::string(kNodePrefix), true}))
+    RONDE_CHECK(metadata.ApplyTransaction({.writes = {{entry.key}}}).IsOk());
+  const MetadataWrite generation{std::string(kClusterGenerationKey), std::to_string(++cluster_generation_)};
+  RONDE_CHECK(metadata.ApplyTransaction({.writes = {generation}}).IsOk());
+  for (int index = 0; index < host_count; ++index) RONDE_CHECK(RestartControlHost(index).IsOk());
 }
 
 void SimulatedCluster::SetControlHostPaused(int host_index, bool is_paused) {

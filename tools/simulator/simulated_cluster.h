@@ -44,6 +44,10 @@ class SimulatedCluster : public ClusterDriver {
   // Changes the key file of all nodes and monitors, and of the clients.
   void ReplaceKeys(const ClusterKeys& keys);
 
+  // The operator's steps with `etcdctl`: they restart all control hosts, and raise the cluster generation.
+  // The nodes keep running. Recordings are then unavailable until POST /v1/cluster/restore has completed.
+  void RestoreBackup(const simulation::SimulatedMetadataService::Snapshot& backup);
+
   const ClusterEndpoints& GetEndpoints() const override { return endpoints_; }
   void KillNode(int node_index) override;
   void DrainNode(int node_index) override;
@@ -122,6 +126,7 @@ class SimulatedCluster : public ClusterDriver {
   std::optional<ClusterConditions> conditions_;
   simulation::SimulatedHost& operator_host_;  // Never fails.
   std::optional<int> leader_index_ = 0;
+  uint32_t cluster_generation_ = 0;
   Timer election_timer_;
 };
 

@@ -59,6 +59,27 @@ Status CheckExpiry(WallTime expiry_time, WallTime now) {
   return MakeTokenError(fmt::format("it expired {:.0f} s ago", ToSeconds(now - expiry_time)));
 }
 
+// The text has no '.', so its signature is that of no token.
+std::string ComputeTokenKeyFingerprint(std::string_view key) {
+  return ComputeSignature("key fingerprint", key);
+}
+
+// `token` has a valid signature.
+Status CheckCutoff(std::string_view token, std::optional<WallTime> issue_time, const KeyRing& token_key,
+                   const TokenCutoff& cutoff) {
+  const auto cutoff_time = std::chrono::floor<std::chrono::seconds>(cutoff.time);
+  if (issue_time && *issue_time >= cutoff_time) return kOk;
+  for (const std::string& key : token_key.GetAcceptedKeys()) {
+    if (std::ranges::count(cutoff.key_fingerprints, ComputeTokenKeyFingerprint(key)) == 0 &&
+        VerifySignature(token, key))
+      return kOk;
+  }
+  return MakeTokenError(fmt::format(
+      "tokens issued before Unix time {} are revoked, and {}", cutoff_time.time_since_epoch().count(),
+      issue_time ? "so is this one: issue a new token"
+                 : R"(this one has no numeric claim "iat": add it, or rotate the cluster's token_key)"));
+}
+
 json::object ParseObjectOrEmpty(std::string_view text) {
   json::error_code error;
   json::value value = json::parse(text, error);
@@ -83,6 +104,14 @@ class ClaimReader {
     if (number >= 0 && number <= maximum) return number;
     if (is_required || !value.is_null()) ReportProblem(name, fmt::format("a number from 0 to {}", maximum));
     return std::nullopt;
+  }
+
+  // Never a problem: only a cutoff needs this claim.
+  std::optional<WallTime> ReadIssueTime() {
+    const json::value& value = claims_["iat"];
+    const double seconds = value.is_number() ? value.to_number<double>() : -1;
+    if (seconds < 0 || seconds > kMaxUnixSeconds) return std::nullopt;
+    return WallTime(std::chrono::seconds(static_cast<int64_t>(seconds)));
   }
 
   bool ReadFlag(std::string_view name, bool default_value) {
@@ -133,6 +162,8 @@ std::string CreateJoinToken(const JoinClaims& claims, std::string_view token_key
       {"call", claims.call_id},
       {"sub", claims.identity},
       {"exp", std::chrono::floor<std::chrono::seconds>(claims.expiry_time).time_since_epoch().count()}};
+  if (claims.issue_time)
+    payload["iat"] = std::chrono::floor<std::chrono::seconds>(*claims.issue_time).time_since_epoch().count();
   if (!claims.name.empty()) payload["name"] = claims.name;
   if (claims.layout != JoinClaims().layout) payload["layout"] = claims.layout;
   if (claims.encoder_node) payload["encoder_node"] = ToInteger(*claims.encoder_node);
@@ -141,7 +172,8 @@ std::string CreateJoinToken(const JoinClaims& claims, std::string_view token_key
   return SignToken(EncodeBase64Url(R"({"alg":"HS256","typ":"JWT"})"), json::serialize(payload), token_key);
 }
 
-Result<JoinClaims> VerifyJoinToken(std::string_view token, const KeyRing& token_key, WallTime now) {
+Result<JoinClaims> VerifyJoinToken(std::string_view token, const KeyRing& token_key, WallTime now,
+                                   const TokenCutoff* cutoff) {
   if (token.size() > kMaxJoinTokenSize) {
     return MakeTokenError(fmt::format("it has {} bytes, the limit is {}", token.size(), kMaxJoinTokenSize));
   }
@@ -165,6 +197,7 @@ Result<JoinClaims> VerifyJoinToken(std::string_view token, const KeyRing& token_
   }
   claims.can_record = reader.ReadFlag("can_record", claims.can_record);
   claims.can_publish = reader.ReadFlag("can_publish", claims.can_publish);
+  claims.issue_time = reader.ReadIssueTime();
   reader.CheckAudience();
   const WallTime start_time(FromSeconds(reader.ReadNumber("nbf", kMaxUnixSeconds, false).value_or(0)));
   if (!reader.GetProblem().empty()) return MakeTokenError(reader.GetProblem());
@@ -174,7 +207,18 @@ Result<JoinClaims> VerifyJoinToken(std::string_view token, const KeyRing& token_
   if (now + kNotBeforeLeeway < start_time) {
     return MakeTokenError(fmt::format("it becomes valid in {:.0f} s", ToSeconds(start_time - now)));
   }
+  if (const Status status =
+          cutoff != nullptr ? CheckCutoff(token, claims.issue_time, token_key, *cutoff) : kOk;
+      !status)
+    return status.GetError();
   return claims;
+}
+
+std::vector<std::string> ListKeyFingerprints(const KeyRing& token_key) {
+  std::vector<std::string> fingerprints;
+  std::ranges::transform(token_key.GetAcceptedKeys(), std::back_inserter(fingerprints),
+                         ComputeTokenKeyFingerprint);
+  return fingerprints;
 }
 
 std::string CreateResumeToken(ByteView payload, WallTime expiry_time, std::string_view token_key) {

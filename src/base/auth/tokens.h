@@ -4,6 +4,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/auth/token_cutoff.h"
 #include "base/bytes.h"
 #include "base/crypto/key_ring.h"
 #include "base/identifiers.h"
@@ -24,7 +25,8 @@ struct JoinClaims {
   std::optional<NodeId> encoder_node;
   WallTime expiry_time;  // Stored in whole seconds.
   bool can_record = false;
-  bool can_publish = true;  // Audio and video.
+  bool can_publish = true;             // Audio and video.
+  std::optional<WallTime> issue_time;  // Stored in whole seconds.
 
   bool operator==(const JoinClaims&) const = default;
 };
@@ -36,7 +38,11 @@ Status ValidateJoinClaims(const JoinClaims& claims);
 std::string CreateJoinToken(const JoinClaims& claims, std::string_view token_key);
 
 // Fails with kUnauthenticated and a message that names the cause. The returned claims are valid.
-Result<JoinClaims> VerifyJoinToken(std::string_view token, const KeyRing& token_key, WallTime now);
+Result<JoinClaims> VerifyJoinToken(std::string_view token, const KeyRing& token_key, WallTime now,
+                                   const TokenCutoff* cutoff = nullptr);
+
+// Returns `TokenCutoff::key_fingerprints` for all accepted keys.
+std::vector<std::string> ListKeyFingerprints(const KeyRing& token_key);
 
 // Signs, but does not encrypt, an opaque payload. Neither kind of token verifies as the other.
 std::string CreateResumeToken(ByteView payload, WallTime expiry_time, std::string_view token_key);

@@ -7,6 +7,7 @@
 
 #include "call/protocol/controller_link.h"
 #include "cluster/membership/cluster_clock.h"
+#include "cluster/membership/membership_keys.h"
 #include "cluster/membership/rendezvous_hash.h"
 #include "media/policy/edge_placement.h"
 
@@ -30,9 +31,12 @@ constexpr TimeDelta kMaxClusterClockError = 100ms;
 // Less than a resume takes. A lower value sends more tokens.
 constexpr TimeDelta kLeadTolerance = 5ms;
 
-Result<Admission> AdmitNewClient(const std::string& token, const KeyRing& token_key, Scheduler& scheduler) {
+Result<Admission> AdmitNewClient(const std::string& token, const KeyRing& token_key,
+                                 const EdgeContext& context) {
+  Scheduler& scheduler = context.scheduler;
   const WallTime external_time = GetExternalTime(scheduler);
-  const Result<JoinClaims> claims = VerifyJoinToken(token, token_key, external_time);
+  const Result<JoinClaims> claims =
+      VerifyJoinToken(token, token_key, external_time, context.membership.GetTokenCutoff());
   if (!claims) return claims.GetError();
   Admission admission = CreateAdmission(*claims, scheduler);
   admission.token_expiry_time =
@@ -41,7 +45,9 @@ Result<Admission> AdmitNewClient(const std::string& token, const KeyRing& token_
   return admission;
 }
 
-Result<Admission> AdmitResumingClient(const ResumeRequest& resume, const KeyRing& token_key, WallTime now) {
+Result<Admission> AdmitResumingClient(const ResumeRequest& resume, const KeyRing& token_key,
+                                      const EdgeContext& context) {
+  const WallTime now = context.scheduler.GetWallTime();
   WallTime expiry_time;
   const Result<Bytes> payload = VerifyResumeToken(resume.token, token_key, now, &expiry_time);
   if (!payload) return payload.GetError();
@@ -52,6 +58,11 @@ Result<Admission> AdmitResumingClient(const ResumeRequest& resume, const KeyRing
                  "resume.token has an unknown format: join again with a join token"};
   }
   Admission& admission = *content;
+  if (GetGeneration(admission.participant.edge_node.incarnation) !=
+      GetGeneration(context.membership.GetSelf().identity.incarnation)) {
+    return Error{ErrorCode::kUnauthenticated,
+                 "resume.token is from another cluster generation: join again with a new join token"};
+  }
   if (resume.connection_generation <= admission.participant.generation) {
     return Error{ErrorCode::kInvalidArgument,
                  fmt::format("resume.generation={} must exceed the token's generation={}",
@@ -188,9 +199,8 @@ Error MakePublishError() {
 }
 
 Result<Admission> AdmitClient(const JoinRequest& join, const KeyRing& token_key, const EdgeContext& context) {
-  Result<Admission> admission =
-      join.resume ? AdmitResumingClient(*join.resume, token_key, context.scheduler.GetWallTime())
-                  : AdmitNewClient(join.token, token_key, context.scheduler);
+  Result<Admission> admission = join.resume ? AdmitResumingClient(*join.resume, token_key, context)
+                                            : AdmitNewClient(join.token, token_key, context);
   if (!admission) return admission;
   if (!admission->can_publish && std::ranges::any_of(join.sources, &SourceDeclaration::is_enabled))
     return MakePublishError();

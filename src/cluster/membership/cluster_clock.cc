@@ -10,7 +10,7 @@ namespace {
 
 // A smaller difference between two samples can be drift.
 constexpr TimeDelta kMinRestoredStep = 50ms;
-// A monitor of release 0.2.0 ignores RestoreClockMessage.
+// A monitor that has not restored its clock by then is followed.
 constexpr TimeDelta kRestoreTimeout = 1s;
 
 }  // namespace

@@ -13,7 +13,7 @@ class GenerationFence final : public MetadataStore {
       : store_(store), cluster_generation_(cluster_generation), key_revision_(key_revision) {}
 
   // Two restores of one backup give `kClusterGenerationKey` the same revision, and a condition cannot compare
-  // its value. So each registration in a generation above zero writes this key.
+  // its value. So the first registration in a generation above zero writes this key, with a RestoreRecord.
   static std::string GetMarkerKey(uint32_t cluster_generation);
 
   void ExecuteTransaction(MetadataTransaction transaction, Callback callback) override;

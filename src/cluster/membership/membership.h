@@ -9,6 +9,7 @@
 #include "base/lifetime.h"
 #include "base/units.h"
 #include "cluster/membership/node_record.h"
+#include "cluster/membership/restore_record.h"
 
 namespace ronde {
 
@@ -69,6 +70,11 @@ class Membership {
   // The epoch of an ownership key that was written at `revision`, under the cluster generation.
   Epoch MakeEpoch(Revision revision) const;
 
+  // Present if this incarnation's cluster generation began with a restore.
+  const std::optional<RestoreRecord>& GetRestore() const { return restore_; }
+  // Null unless join tokens were revoked.
+  const TokenCutoff* GetTokenCutoff() const { return restore_ ? &restore_->token_cutoff : nullptr; }
+
   // The setters change one field each, since different components own them.
   virtual void SetLocalSlotsUsed(int slots_used, int provisional_slot_count) = 0;
   virtual void SetLocalParticipantCount(int participant_count) = 0;
@@ -83,6 +89,7 @@ class Membership {
   Registration AddObserver(MembershipObserver observer);
 
  protected:
+  void SetRestore(std::optional<RestoreRecord> restore) { restore_ = std::move(restore); }
   void NotifyNodeAdded(const NodeRecord& node);
   void NotifyNodeRevoked(const NodeIdentity& node);
   void NotifyLeaseChanged(bool has_lease);
@@ -98,6 +105,7 @@ class Membership {
   void NotifyObservers(Callback MembershipObserver::* callback, const Arguments&... arguments);
 
   const std::shared_ptr<ObserverMap> observers_ = std::make_shared<ObserverMap>();
+  std::optional<RestoreRecord> restore_;
   uint64_t next_observer_id_ = 0;
   bool has_view_changed_ = false;
   // Empty if every node is schedulable, or none is.

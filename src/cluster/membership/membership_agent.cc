@@ -28,7 +28,8 @@ MembershipAgent::MembershipAgent(Config config, Scheduler& scheduler, Messenger&
                                   .on_schedulability_changed =
                                       [this](const NodeRecord& node) { NotifySchedulabilityChanged(node); }}),
       view_follower_(scheduler, messenger, directory_, counters, [this] { metadata_access_->CheckAccess(); }),
-      registration_(config_.self, config_.monitor_addresses, scheduler_, messenger, metadata_store, counters,
+      registration_(config_.self, config_.monitor_addresses, config_.token_key_fingerprints, scheduler_,
+                    messenger, metadata_store, counters,
                     std::bind_front(&MembershipAgent::HandleRegistration, this)),
       registered_timer_(scheduler, callbacks_.on_registered),
       revoked_timer_(scheduler, callbacks_.on_revoked),
@@ -43,6 +44,7 @@ void MembershipAgent::HandleRegistration(Incarnation incarnation) {
   config_.self.identity.incarnation = incarnation;
   generation_fence_.emplace(metadata_store_, GetGeneration(incarnation),
                             registration_.GetGenerationRevision());
+  SetRestore(registration_.GetRestore());
   state_ = State::kAwaitingView;
   HandleDirectoryUpdate();
 }

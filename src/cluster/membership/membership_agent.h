@@ -24,6 +24,8 @@ class MembershipAgent : public Membership {
   struct Config {
     NodeRecord self;  // The incarnation is ignored.
     std::vector<SocketAddress> monitor_addresses;
+    // For the RestoreRecord, if this node is the first of a cluster generation.
+    std::vector<std::string> token_key_fingerprints;
   };
 
   // Each is called at most once, from a task of its own, and may destroy the agent and the messenger.

@@ -10,7 +10,6 @@
 namespace ronde {
 namespace {
 
-constexpr std::string_view kNodePrefix = "/ronde/membership/nodes/";
 constexpr std::string_view kDrainPrefix = "/ronde/membership/drains/";
 constexpr std::string_view kDetachmentPrefix = "/ronde/membership/detached/";
 constexpr int kRevisionBitCount = 40;

@@ -13,6 +13,7 @@
 namespace ronde {
 
 inline constexpr std::string_view kMembershipPrefix = "/ronde/membership/";
+inline constexpr std::string_view kNodePrefix = "/ronde/membership/nodes/";
 inline constexpr std::string_view kMonitorPrefix = "/ronde/membership/monitors/";
 // A decimal number, zero if absent. The operator raises it after restoring the store from a backup.
 inline constexpr std::string_view kClusterGenerationKey = "/ronde/membership/generation";

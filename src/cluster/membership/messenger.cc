@@ -64,6 +64,12 @@ Registration Messenger::AttachMembership(Membership& membership) {
   }));
 }
 
+void Messenger::ProbeOldRelease(const SocketAddress& address) { transport_->ProbeOldRelease(address); }
+
+bool Messenger::RunsOldRelease(const SocketAddress& address) const {
+  return transport_->RunsOldRelease(address);
+}
+
 uint64_t Messenger::GetBytesSent() const { return counters_.GetCounter("peer_bytes_sent"); }
 
 TimeDelta Messenger::GetCongestionDelay() const { return transport_->GetCongestionDelay(); }

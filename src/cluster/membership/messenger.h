@@ -102,6 +102,10 @@ class Messenger {
     });
   }
 
+  // See PeerTransport.
+  void ProbeOldRelease(const SocketAddress& address);
+  bool RunsOldRelease(const SocketAddress& address) const;
+
   // Of all datagrams, with IP and UDP headers. Equal to the counter "peer_bytes_sent".
   uint64_t GetBytesSent() const;
   // Zero unless most peers acknowledge late. Then it is their delay, within which a retry only adds load.

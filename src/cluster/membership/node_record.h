@@ -26,13 +26,12 @@ struct NodeRecord {
   DrainState drain_state = DrainState::kNone;  // From a key of its own, so it is not serialized.
   // The node cannot reach the metadata store, although the monitors can. Likewise from a key of its own.
   bool is_detached = false;
-  // Its recording writers keep what their predecessors have buffered. False in release 0.2.0.
-  bool keeps_predecessor_buffer = false;
 
   bool IsDraining() const { return drain_state != DrainState::kNone; }
   bool IsSchedulable() const { return !IsDraining() && !is_detached; }
   bool operator==(const NodeRecord&) const = default;
-  RONDE_SERIALIZE(identity, zone, peer_address, public_url, encoder_slots, keeps_predecessor_buffer)
+  // Release 0.2.1 stored a sixth field, a flag. The next field must be the seventh.
+  RONDE_SERIALIZE(identity, zone, peer_address, public_url, encoder_slots)
 };
 
 inline NodeId GetNodeId(const NodeRecord& node) { return node.identity.id; }

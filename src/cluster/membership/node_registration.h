@@ -4,6 +4,7 @@
 
 #include "base/io/timer.h"
 #include "cluster/membership/cluster_clock.h"
+#include "cluster/membership/generation_marker.h"
 #include "cluster/membership/membership_protocol.h"
 #include "cluster/membership/messenger.h"
 
@@ -14,8 +15,9 @@ class NodeRegistration {
  public:
   // The arguments must outlive this object. `on_registered` runs once, and must not destroy it.
   NodeRegistration(const NodeRecord& self, const std::vector<SocketAddress>& monitor_addresses,
-                   ClusterClock& scheduler, Messenger& messenger, MetadataStore& metadata_store,
-                   Counters& counters, std::function<void(Incarnation)> on_registered);
+                   const std::vector<std::string>& token_key_fingerprints, ClusterClock& scheduler,
+                   Messenger& messenger, MetadataStore& metadata_store, Counters& counters,
+                   std::function<void(Incarnation)> on_registered);
 
   // Ends the attempts. A write that is under way may still succeed.
   void Cancel();
@@ -23,6 +25,7 @@ class NodeRegistration {
   const std::string& GetProblem() const { return problem_; }
   // Of `kClusterGenerationKey` at the registration.
   Revision GetGenerationRevision() const { return write_.conditions.at(0).revision; }
+  const std::optional<RestoreRecord>& GetRestore() const { return marker_.restore; }
 
  private:
   // A node that reaches the metadata store but not the monitors would be listed as live without a lease, and
@@ -32,11 +35,17 @@ class NodeRegistration {
   void ReportSilentMonitors();
   void HandleProbeReply(const MessageSender& sender, const HeartbeatReply& reply);
   void HandleKeyRead(const Result<MetadataResponse>& response);
+  // The steps from here to `StartWrite` each call the next, with the `response` to `ListReads`.
+  std::vector<MetadataRange> ListReads() const;
+  // Waits until no node of release 0.2 runs. None can register once a majority of monitors is upgraded, so
+  // only the first registration checks.
+  void CheckForOldNodes(const MetadataResponse& response);
+  void ReadGenerationMarker(const MetadataResponse& response);
   // Replaces the record that `response` has read, unless its process still runs.
   void ReplaceRecord(const MetadataResponse& response);
-  // The write is conditional on both revisions, so an attempt that is applied late cannot replace a newer
-  // one.
-  void StartWrite(uint32_t cluster_generation, const MetadataResponse& response);
+  // The write is conditional on the revisions that were read, so an attempt that is applied late cannot
+  // replace a newer one.
+  void StartWrite(const MetadataResponse& response);
   // Sends the write again while it is unanswered. Its conditions let at most one copy succeed.
   void SendWrite();
   void HandleWriteResponse(const Result<MetadataResponse>& response);
@@ -45,6 +54,7 @@ class NodeRegistration {
 
   const NodeRecord& self_;
   const std::vector<SocketAddress>& monitor_addresses_;
+  const std::vector<std::string>& token_key_fingerprints_;
   ClusterClock& scheduler_;
   Messenger& messenger_;
   MetadataStore& metadata_store_;
@@ -57,6 +67,7 @@ class NodeRegistration {
   std::set<SocketAddress> replying_monitors_;
   MetadataTransaction write_;
   uint32_t cluster_generation_ = 0;
+  GenerationMarker marker_;
   int unanswered_write_count_ = 0;
   std::string problem_;
   Timestamp next_log_time_;

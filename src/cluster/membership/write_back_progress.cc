@@ -30,9 +30,7 @@ std::string WriteBackProgress::GetKey(NodeId node_id) const {
 
 bool WriteBackProgress::IsPending(NodeId node_id) const {
   if (cluster_generation_ == 0) return false;
-  const NodeRecord* node = membership_.FindNode(node_id);
-  // Release 0.2.0, which lacks that field, writes nothing back.
-  return node != nullptr && node->keeps_predecessor_buffer && !stored_keys_.contains(GetKey(node_id));
+  return membership_.FindNode(node_id) != nullptr && !stored_keys_.contains(GetKey(node_id));
 }
 
 std::vector<NodeId> WriteBackProgress::ListPendingNodes() const {

@@ -9,7 +9,6 @@
 namespace ronde {
 namespace {
 
-constexpr uint8_t kVersion = 2;
 constexpr size_t kFixedHeaderSize = 24;
 constexpr size_t kHandshakeSize = 16;
 static_assert(kFixedHeaderSize + kHandshakeSize + AesGcm::kTagSize == PeerSession::kMaxOverhead);
@@ -54,8 +53,9 @@ bool DecryptWithAnyKey(std::vector<AesGcm>& keys, const AesGcm::Nonce& nonce, By
 
 }  // namespace
 
-PeerSession::PeerSession(KeyRing cluster_key)
+PeerSession::PeerSession(KeyRing cluster_key, uint8_t version)
     : cluster_key_(std::move(cluster_key)),
+      version_(version),
       key_version_(cluster_key_.GetVersion()),
       local_id_(GenerateNonzeroId()),
       challenge_(GenerateNonzeroId()) {}
@@ -77,7 +77,7 @@ size_t PeerSession::GetOverhead() const {
 void PeerSession::SealPacket(ByteView payload, MutableByteView packet) {
   FollowKeyRotation();
   const uint64_t packet_number = next_packet_number_++;
-  packet[0] = kVersion;
+  packet[0] = version_;
   packet[1] = HasHandshake() ? 1 : 0;
   StoreBigEndian(&packet[2], local_id_);
   StoreBigEndian(&packet[10], remote_id_);
@@ -102,7 +102,7 @@ PeerSession::OpenedPacket PeerSession::OpenPacket(MutableByteView packet) {
   const auto packet_number = reader.ReadInteger<uint64_t, 6>();
   const uint64_t challenge = has_handshake ? reader.ReadInteger<uint64_t>() : 0;
   const uint64_t echo = has_handshake ? reader.ReadInteger<uint64_t>() : 0;
-  if (reader.HasFailed() || version != kVersion || sender_id == 0 || sender_id == local_id_) return {};
+  if (reader.HasFailed() || version != version_ || sender_id == 0 || sender_id == local_id_) return {};
 
   const size_t header_size = packet.size() - reader.GetRemaining().size();
   const MutableByteView body = packet.subspan(header_size);

@@ -10,6 +10,12 @@
 
 namespace ronde {
 
+// Processes of different versions exchange nothing. Messages have tagged fields, so a release that only adds
+// fields and message types keeps the version, and replaces its predecessor node by node.
+inline constexpr uint8_t kPeerProtocolVersion = 3;
+// Of release 0.2, which has the same header and encryption.
+inline constexpr uint8_t kOldPeerProtocolVersion = 2;
+
 // Encryption, replay protection and restart detection between two processes that share the cluster key.
 //
 //   version:8 has_handshake:8 sender_id:64 receiver_id:64 packet_number:48 [challenge:64 echo:64]
@@ -35,7 +41,7 @@ class PeerSession {
   };
 
   // The session follows a rotation of `cluster_key` without a handshake, and loses no packet.
-  explicit PeerSession(KeyRing cluster_key);
+  explicit PeerSession(KeyRing cluster_key, uint8_t version = kPeerProtocolVersion);
 
   OpenedPacket OpenPacket(MutableByteView packet);
 
@@ -63,6 +69,7 @@ class PeerSession {
   bool AcceptPacketNumber(uint64_t packet_number);
 
   const KeyRing cluster_key_;
+  const uint8_t version_;
   uint32_t key_version_;
   const uint64_t local_id_;
   std::optional<AesGcm> local_key_;

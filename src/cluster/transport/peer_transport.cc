@@ -21,6 +21,7 @@ constexpr size_t kMaxRetryScale = 20;
 PeerTransport::PeerTransport(Scheduler& scheduler, DatagramSocket& socket, const KeyRing& cluster_key,
                              Counters& counters, Receiver receiver)
     : context_{scheduler, socket, cluster_key, {counters}},
+      old_release_detector_(cluster_key),
       local_address_(socket.GetLocalAddress()),
       receiver_(std::make_shared<const Receiver>(std::move(receiver))),
       local_delivery_timer_(scheduler,
@@ -79,9 +80,17 @@ void PeerTransport::SendRoutingRecord(const SocketAddress& neighbor, const Routi
   if (PeerLink* link = FindLink(neighbor)) link->SendRoutingRecord(record);
 }
 
+void PeerTransport::ProbeOldRelease(const SocketAddress& address) {
+  context_.socket.SendDatagram(address, old_release_detector_.CreateProbe());
+}
+
 void PeerTransport::ReceiveDatagram(const SocketAddress& source, MutableByteView packet,
                                     Timestamp arrival_time) {
   const Timestamp now = context_.scheduler.GetNow();
+  if (!packet.empty() && packet.front() == kOldPeerProtocolVersion) {
+    ++context_.counters.invalid_packets;
+    return old_release_detector_.HandlePacket(source, packet, now);
+  }
   if (!essential_addresses_ || !stale_input_filter_.ShouldDrop(arrival_time, now) ||
       std::ranges::count(*essential_addresses_, source) > 0) {
     return HandlePacket(source, packet);

@@ -6,6 +6,7 @@
 #include "base/io/stale_input_filter.h"
 #include "base/lifetime.h"
 #include "base/result.h"
+#include "cluster/transport/old_release_detector.h"
 #include "cluster/transport/peer_link.h"
 
 namespace ronde {
@@ -45,6 +46,12 @@ class PeerTransport {
     essential_addresses_ = std::move(addresses);
   }
 
+  // See OldReleaseDetector.
+  void ProbeOldRelease(const SocketAddress& address);
+  bool RunsOldRelease(const SocketAddress& address) const {
+    return old_release_detector_.RunsOldRelease(address, context_.scheduler.GetNow());
+  }
+
   // See CongestionDetector.
   void SetClusterSize(size_t node_count) { context_.congestion.SetClusterSize(node_count); }
   TimeDelta GetCongestionDelay() const { return context_.congestion.GetDelay(context_.scheduler.GetNow()); }
@@ -66,6 +73,7 @@ class PeerTransport {
   void UpdateRetryScale();
 
   PeerContext context_;
+  OldReleaseDetector old_release_detector_;
   const SocketAddress local_address_;
   // Shared with a running delivery, which detects the transport's destruction by the reference count.
   const std::shared_ptr<const Receiver> receiver_;

@@ -47,11 +47,10 @@ json::array ListRecordingIds(const Survey& survey, std::vector<std::string> Node
 }
 
 std::string_view GetDepartedState(const KnownNode& node, uint32_t cluster_generation) {
+  // The backup of a restore does not tell what became of the node afterwards.
+  if (GetGeneration(node.record.identity.incarnation) < cluster_generation) return "unknown";
   if (node.exit == NodeExit::kNone) return kFailedState;
-  // A node that left before a restore's backup may have stored segments again after it.
-  if (node.exit == NodeExit::kDecommissioned &&
-      GetGeneration(node.record.identity.incarnation) >= cluster_generation)
-    return "decommissioned";
+  if (node.exit == NodeExit::kDecommissioned) return "decommissioned";
   return node.exit == NodeExit::kDrained ? "drained" : "stopped";
 }
 
@@ -214,6 +213,9 @@ ClusterRoutes::Response ClusterRoutes::DescribeCluster(ApiRequest request) {
   status["load"] = SumCounts(survey.nodes);
   status["degraded_recordings"] = ListRecordingIds(survey, &NodeStatus::degraded_recording_ids);
   status["unsaved_recordings"] = ListRecordingIds(survey, &NodeStatus::unsaved_recording_ids);
+  // It stays complete, so one node's knowledge of that is enough.
+  status["is_recording_catalog_complete"] =
+      std::ranges::any_of(survey.nodes, &NodeStatus::is_catalog_complete);
   status["are_monitors_reachable"] = context_.membership.IsControlPlaneReachable();
   status["is_metadata_store_reachable"] = is_store_reachable;
   status["metadata_write_error"] = write_error_ ? json::value(write_error_->message) : json::value();

@@ -27,11 +27,12 @@ struct NodeStatus {
   // A few of each.
   std::vector<std::string> degraded_recording_ids;
   std::vector<std::string> unsaved_recording_ids;
+  bool is_catalog_complete = true;
 
   RONDE_SERIALIZE(node_id, has_lease, slots_used, participant_count, call_count, recorded_call_count,
                   refused_rendition_count, recording_writer_count, pending_webhook_count,
                   pending_upload_count, degraded_recording_count, unsaved_recording_count,
-                  degraded_recording_ids, unsaved_recording_ids)
+                  degraded_recording_ids, unsaved_recording_ids, is_catalog_complete)
 };
 
 struct Survey {

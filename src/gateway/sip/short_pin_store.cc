@@ -5,14 +5,15 @@
 #include "base/crypto/hmac.h"
 #include "base/crypto/secure_random.h"
 #include "base/record_format.h"
-#include "recording/catalog/catalog_format.h"
 
 namespace ronde {
 namespace {
 
 constexpr std::string_view kKeyPrefix = "/ronde/sip-pins/v1/";
+// Empty. Writing it confirms every stored PIN.
+constexpr std::string_view kConfirmationKey = "/ronde/sip-pin-confirmation";
 // Each new PIN checks this many keys that follow its random key, and as many of the lowest, which follow few
-// others. A PIN has up to three keys, so about a tenth of the stored ones has expired.
+// others. A PIN has up to two keys, so about a tenth of the stored ones has expired.
 constexpr int kSweptKeyCount = 32;
 constexpr size_t kSweepReadCount = 2;
 // All attempts collide only if most PINs of that length are in use.
@@ -20,8 +21,6 @@ constexpr int kMaxAttemptCount = 8;
 // A lookup is repeated after each concurrent wrong PIN in the cluster.
 constexpr int kMaxLookupAttemptCount = 20;
 constexpr size_t kMaxLookupCount = 1000;
-// No node repeats the issue of a PIN after this time.
-constexpr TimeDelta kMaxTombstoneLifetime = kMaxBackupAge;
 
 Error CreateBusyError() { return {ErrorCode::kUnavailable, "too many PINs are being checked: try again"}; }
 
@@ -56,13 +55,14 @@ std::string ComputeKey(std::string_view pin, std::string_view token_key) {
   return FormatKey(ComputeMac("short pin", AsBytes(pin), token_key));
 }
 
-// This key prevents a repetition of the issue. The issue itself writes it, so it exists also after a
-// revocation that only deletes `pin_key` and reaches no log, as on a node of 0.2.0.
-std::string GetTombstoneKey(const std::string& pin_key) { return pin_key + "/revoked"; }
+std::vector<MetadataRange> ListPinReads(const std::vector<std::string>& pin_keys) {
+  std::vector<MetadataRange> reads = {{std::string(kConfirmationKey)}};
+  for (const std::string& key : pin_keys) reads.push_back({key});
+  return reads;
+}
 
-// The value is a ShortPinRecord without a call, so the same sweep deletes it.
-MetadataWrite CreateTombstoneWrite(const std::string& pin_key, WallTime expiry_time) {
-  return {GetTombstoneKey(pin_key), ShortPinFormat::Encode({"", expiry_time})};
+Error CreateSuspensionError(ErrorCode code) {
+  return {code, "the PIN is suspended until the application or an operator confirms it"};
 }
 
 std::string ComputeRequestKey(const PinRequest& request, std::string_view token_key) {
@@ -76,24 +76,24 @@ std::string DerivePin(ByteView seed, size_t digit_count, std::string_view token_
 
 }  // namespace
 
+struct ShortPinStore::StoredPin {
+  MetadataEntry entry;
+  ShortPinRecord record;
+  bool is_suspended = false;
+};
+
 ShortPinStore::ShortPinStore(Scheduler& scheduler, MetadataStore& metadata_store, KeyRing token_key,
-                             uint32_t cluster_generation, ChangeHandler on_change, KeyRestorer restore_keys)
+                             Revision min_revision)
     : scheduler_(scheduler),
       metadata_store_(metadata_store),
       token_key_(std::move(token_key)),
-      cluster_generation_(cluster_generation),
-      on_change_(std::move(on_change)),
-      restore_keys_(std::move(restore_keys)) {}
+      min_revision_(min_revision) {}
 
-void ShortPinStore::ExecuteAfterRestore(std::vector<std::string> keys, MetadataTransaction transaction,
-                                        std::function<void(Error)> on_restore_error,
-                                        MetadataStore::Callback callback) {
-  restore_keys_(std::move(keys), guard_.Bind([this, transaction = std::move(transaction),
-                                              on_restore_error = std::move(on_restore_error),
-                                              callback = std::move(callback)](const Status& status) {
-    if (!status) return on_restore_error(status.GetError());
-    metadata_store_.ExecuteTransaction(transaction, callback);
-  }));
+std::vector<std::string> ShortPinStore::ListPinKeys(std::string_view pin) const {
+  std::vector<std::string> keys;
+  for (const std::string& token_key : token_key_.GetAcceptedKeys())
+    keys.push_back(ComputeKey(pin, token_key));
+  return keys;
 }
 
 void ShortPinStore::IssuePin(const PinRequest& request, WallTime expiry_time,
@@ -114,13 +114,9 @@ void ShortPinStore::StorePin(const PinRequest& request, WallTime expiry_time, in
   MetadataTransaction transaction{.writes = {{key, ShortPinFormat::Encode({request.call_id, expiry_time})}},
                                   .reads = {{std::string(kKeyPrefix), true, key, kSweptKeyCount},
                                             {std::string(kKeyPrefix), true, "", kSweptKeyCount}}};
-  transaction.writes.push_back(CreateTombstoneWrite(key, expiry_time));
   if (!request.idempotency_key.empty())
     transaction.writes.push_back({ComputeRequestKey(request, current_key),
                                   PinRequestFormat::Encode({request.call_id, expiry_time, seed})});
-  const PinChange change{{.conditions = {{key}, {GetTombstoneKey(key)}}, .writes = transaction.writes},
-                         expiry_time};
-  transaction.conditions = {{GetTombstoneKey(key)}};
   std::map<std::string, std::string> token_keys_by_request_key;
   for (const std::string& token_key : token_key_.GetAcceptedKeys()) {
     transaction.conditions.push_back({ComputeKey(pin, token_key)});
@@ -130,23 +126,13 @@ void ShortPinStore::StorePin(const PinRequest& request, WallTime expiry_time, in
     transaction.conditions.push_back({request_key, expired_revisions[request_key]});
     transaction.reads.push_back({request_key});
   }
-  std::vector<std::string> keys;
-  std::ranges::transform(transaction.conditions, std::back_inserter(keys), &MetadataCondition::key);
-  const std::function<void(Error)> on_restore_error = callback;
-  ExecuteAfterRestore(
-      std::move(keys), std::move(transaction), on_restore_error,
+  metadata_store_.ExecuteTransaction(
+      std::move(transaction),
       guard_.Bind([=, this, callback = std::move(callback)](const Result<MetadataResponse>& response) {
-        // After an unknown outcome, a repeated request can return this PIN.
-        if (!response && response.GetError().code != ErrorCode::kResourceExhausted)
-          on_change_(change, [](const Status&) {});
         if (!response) return callback(response.GetError());
         for (const auto& entries : std::span(response->reads).first(kSweepReadCount))
           DeleteExpiredPins(entries);
-        if (response->conditions_held) {
-          // The PIN works also if no disk has it.
-          return on_change_(change,
-                            guard_.Bind([=](const Status&) { callback(IssuedPin{pin, expiry_time}); }));
-        }
+        if (response->conditions_held) return callback(IssuedPin{pin, expiry_time});
         std::map<std::string, Revision> revisions;
         for (const std::vector<MetadataEntry>& entries :
              std::span(response->reads).subspan(kSweepReadCount)) {
@@ -154,13 +140,26 @@ void ShortPinStore::StorePin(const PinRequest& request, WallTime expiry_time, in
           const MetadataEntry& entry = entries.front();
           const Result<PinRequestRecord> record = PinRequestFormat::Decode(entry.value, entry.key);
           if (!record) return callback(record.GetError());
-          if (record->expiry_time > scheduler_.GetWallTime())
-            return callback(IssuedPin{
+          if (record->expiry_time > scheduler_.GetWallTime()) {
+            const IssuedPin issued{
                 DerivePin(record->seed, request.digit_count, token_keys_by_request_key.at(entry.key)),
-                record->expiry_time});
+                record->expiry_time};
+            return entry.revision < min_revision_ ? RepeatAnswer(issued, callback) : callback(issued);
+          }
           revisions[entry.key] = entry.revision;
         }
         StorePin(request, expiry_time, attempt_index + 1, std::move(revisions), callback);
+      }));
+}
+
+void ShortPinStore::RepeatAnswer(const IssuedPin& pin, std::function<void(Result<IssuedPin>)> callback) {
+  metadata_store_.ExecuteTransaction(
+      {.reads = ListPinReads(ListPinKeys(pin.pin))},
+      guard_.Bind([this, pin, callback = std::move(callback)](const Result<MetadataResponse>& response) {
+        if (!response) return callback(response.GetError());
+        const Result<StoredPin> stored = DecodePin(response->reads);
+        if (stored && stored->is_suspended) return callback(CreateSuspensionError(ErrorCode::kConflict));
+        callback(pin);
       }));
 }
 
@@ -181,11 +180,10 @@ void ShortPinStore::DeleteExpiredPins(std::span<const MetadataEntry> entries) {
 void ShortPinStore::FindCall(std::string_view pin, std::string_view client_key, int wrong_pins_per_minute,
                              std::function<void(Result<CallId>)> callback) {
   Lookup lookup{
+      .pin_keys = ListPinKeys(pin),
       .limit = {wrong_pins_per_minute, client_key, token_key_.GetCurrentKey(), scheduler_.GetWallTime()},
       .callback = std::move(callback),
       .remaining_attempt_count = kMaxLookupAttemptCount};
-  for (const std::string& token_key : token_key_.GetAcceptedKeys())
-    lookup.pin_keys.push_back(ComputeKey(pin, token_key));
   if (lookups_.size() == kMaxLookupCount) return lookup.callback(CreateBusyError());
   lookups_.push_back(std::move(lookup));
   if (lookups_.size() == 1) ExecuteLookup({});
@@ -195,16 +193,11 @@ void ShortPinStore::ExecuteLookup(MetadataTransaction transaction) {
   const Lookup& lookup = lookups_.front();
   transaction.reads = lookup.limit.ListReads();
   if (lookup.bucket_revision) {
-    for (const std::string& key : lookup.pin_keys) {
-      transaction.conditions.push_back({key});
-      transaction.reads.push_back({key});
-    }
+    for (const std::string& key : lookup.pin_keys) transaction.conditions.push_back({key});
+    std::ranges::copy(ListPinReads(lookup.pin_keys), std::back_inserter(transaction.reads));
   }
-  const auto handle_response = [this](const Result<MetadataResponse>& response) {
-    HandleLookupResponse(response);
-  };
-  ExecuteAfterRestore(lookup.bucket_revision ? lookup.pin_keys : std::vector<std::string>(),
-                      std::move(transaction), handle_response, guard_.Bind(handle_response));
+  metadata_store_.ExecuteTransaction(
+      std::move(transaction), guard_.Bind(std::bind_front(&ShortPinStore::HandleLookupResponse, this)));
 }
 
 void ShortPinStore::HandleLookupResponse(const Result<MetadataResponse>& response) {
@@ -216,8 +209,12 @@ void ShortPinStore::HandleLookupResponse(const Result<MetadataResponse>& respons
   }
   Lookup& lookup = lookups_.front();
   const Revision revision = PinGuessLimit::GetBucketRevision(response->reads);
-  if (lookup.bucket_revision && (response->conditions_held || revision == lookup.bucket_revision))
-    return FinishLookup(DecodeCall(std::span(response->reads).last(lookup.pin_keys.size())));
+  if (lookup.bucket_revision && (response->conditions_held || revision == lookup.bucket_revision)) {
+    const Result<StoredPin> stored = DecodePin(std::span(response->reads).last(1 + lookup.pin_keys.size()));
+    if (!stored) return FinishLookup(stored.GetError());
+    if (stored->is_suspended) return FinishLookup(CreateSuspensionError(ErrorCode::kUnavailable));
+    return FinishLookup(stored->record.call_id);
+  }
   Result<MetadataTransaction> debit = lookup.limit.CreateDebit(response->reads);
   if (!debit) return FinishLookup(debit.GetError());
   if (lookup.remaining_attempt_count-- == 0) return FinishLookup(CreateBusyError());
@@ -232,59 +229,54 @@ void ShortPinStore::FinishLookup(const Result<CallId>& result) {
   callback(result);
 }
 
-Result<CallId> ShortPinStore::DecodeCall(std::span<const std::vector<MetadataEntry>> reads) const {
-  for (const std::vector<MetadataEntry>& entries : reads) {
+Result<ShortPinStore::StoredPin> ShortPinStore::DecodePin(
+    std::span<const std::vector<MetadataEntry>> reads) const {
+  const Revision confirmation_revision = reads.front().empty() ? 0 : reads.front().front().revision;
+  for (const std::vector<MetadataEntry>& entries : reads.subspan(1)) {
     if (entries.empty()) continue;
-    const Result<ShortPinRecord> record = ShortPinFormat::Decode(entries.front().value, entries.front().key);
+    const MetadataEntry& entry = entries.front();
+    const Result<ShortPinRecord> record = ShortPinFormat::Decode(entry.value, entry.key);
     if (!record) return record.GetError();
-    if (record->expiry_time > scheduler_.GetWallTime()) return record->call_id;
+    if (record->expiry_time > scheduler_.GetWallTime())
+      return StoredPin{entry, *record, std::max(entry.revision, confirmation_revision) < min_revision_};
   }
   return Error{ErrorCode::kNotFound, "the PIN is wrong or has expired"};
 }
 
 void ShortPinStore::RevokePin(std::string_view pin, std::function<void(Status)> callback) {
-  std::vector<std::string> pin_keys;
-  MetadataTransaction transaction;
-  for (const std::string& token_key : token_key_.GetAcceptedKeys())
-    transaction.reads.push_back({pin_keys.emplace_back(ComputeKey(pin, token_key))});
-  metadata_store_.ExecuteTransaction(
-      std::move(transaction),
-      guard_.Bind([this, pin_keys, callback = std::move(callback)](const Result<MetadataResponse>& response) {
-        if (!response) return callback(response.GetError());
-        WallTime expiry_time = scheduler_.GetWallTime() + kMaxTombstoneLifetime;
-        for (const std::vector<MetadataEntry>& entries : response->reads) {
-          if (entries.empty()) continue;
-          const Result<ShortPinRecord> record =
-              ShortPinFormat::Decode(entries.front().value, entries.front().key);
-          if (record) expiry_time = std::min(expiry_time, record->expiry_time);
-        }
-        StoreRevocation(pin_keys, expiry_time, callback);
-      }));
+  MetadataTransaction deletion;
+  for (std::string& key : ListPinKeys(pin)) deletion.writes.push_back({std::move(key)});
+  CommitWrites(std::move(deletion), std::move(callback));
 }
 
-void ShortPinStore::StoreRevocation(const std::vector<std::string>& pin_keys, WallTime expiry_time,
-                                    std::function<void(Status)> callback) {
-  MetadataTransaction deletion;
-  for (const std::string& key : pin_keys) deletion.writes.push_back({key});
-  MetadataTransaction revocation = deletion;
-  for (const std::string& key : pin_keys) revocation.writes.push_back(CreateTombstoneWrite(key, expiry_time));
-  const auto finish = [=, this, callback = std::move(callback)](bool has_tombstone,
-                                                                const Result<MetadataResponse>& response) {
-    on_change_({revocation, expiry_time, has_tombstone},
-               guard_.Bind([callback, response](const Status& status) {
-                 callback(response ? status : Status(response.GetError()));
-               }));
+void ShortPinStore::ConfirmPin(std::string_view pin, const CallId& call_id,
+                               std::function<void(Result<IssuedPin>)> callback) {
+  const auto confirm = [this, pin = std::string(pin), call_id,
+                        callback = std::move(callback)](const Result<MetadataResponse>& response) {
+    const Result<StoredPin> stored = response ? DecodePin(response->reads) : response.GetError();
+    if (!stored) return callback(stored.GetError());
+    if (stored->record.call_id != call_id)
+      return callback(Error{ErrorCode::kConflict, fmt::format("the PIN is not one of call_id={}", call_id)});
+    if (!stored->is_suspended) return callback(IssuedPin{pin, stored->record.expiry_time});
+    const MetadataEntry& entry = stored->entry;
+    // The second read shows the result, which is a revocation if that came first.
+    CommitWrites({.conditions = {{entry.key, entry.revision}}, .writes = {{entry.key, entry.value}}},
+                 [=, this](const Status& status) {
+                   status ? ConfirmPin(pin, call_id, callback) : callback(status.GetError());
+                 });
   };
-  const auto delete_keys = [this, deletion, finish] {
-    metadata_store_.ExecuteTransaction(deletion, guard_.Bind(std::bind_front(finish, false)));
-  };
-  // No node repeats an issue before the first restore.
-  if (cluster_generation_ == 0) return delete_keys();
+  metadata_store_.ExecuteTransaction({.reads = ListPinReads(ListPinKeys(pin))}, guard_.Bind(confirm));
+}
+
+void ShortPinStore::ConfirmAllPins(std::function<void(Status)> callback) {
+  CommitWrites({.writes = {{std::string(kConfirmationKey), ""}}}, std::move(callback));
+}
+
+void ShortPinStore::CommitWrites(MetadataTransaction transaction, std::function<void(Status)> callback) {
   metadata_store_.ExecuteTransaction(
-      revocation, guard_.Bind([delete_keys, finish](const Result<MetadataResponse>& response) {
-        // A full store accepts only deletions.
-        if (!response && response.GetError().code == ErrorCode::kResourceExhausted) return delete_keys();
-        finish(response.IsOk(), response);
+      std::move(transaction),
+      guard_.Bind([callback = std::move(callback)](const Result<MetadataResponse>& response) {
+        callback(response ? Status(kOk) : response.GetError());
       }));
 }
 

@@ -64,28 +64,61 @@ Result<SecretRequest> ParseRequest(const ApiRequest& api_request, bool is_pin, W
   return request;
 }
 
+HttpResponse MakePinResponse(const CallId& call_id, const Result<IssuedPin>& pin) {
+  if (!pin) return MakeErrorResponse(pin.GetError());
+  return MakeJsonResponse({{"call_id", call_id},
+                           {"pin", pin->pin},
+                           {"expires_at_us", pin->expiry_time.time_since_epoch().count()}});
+}
+
+Result<CallId> ParseConfirmation(const ApiRequest& request) {
+  const Result<json::object> body = request.ParseJsonBody();
+  if (!body) return body.GetError();
+  const json::value* value = body->if_contains("call_id");
+  if (value == nullptr || !value->is_string() || body->size() > 1)
+    return MakeFieldError("call_id", "a string, and the only field");
+  const CallId call_id(value->get_string());
+  if (const Status status = ValidateCallId(call_id); !status) return status.GetError();
+  return call_id;
+}
+
+void AddConfirmationRoutes(HttpRouter& router, ShortPinStore& pin_store) {
+  router.AddRoute(
+      "POST", "/v1/sip/pins/{pin}/confirm", [&pin_store](const ApiRequest& request, HttpResponder responder) {
+        const Result<CallId> call_id = ParseConfirmation(request);
+        if (!call_id) return responder(MakeErrorResponse(call_id.GetError()));
+        pin_store.ConfirmPin(request.path_parameters.at("pin"), *call_id,
+                             [call_id = *call_id, responder = std::move(responder)](
+                                 const Result<IssuedPin>& pin) { responder(MakePinResponse(call_id, pin)); });
+      });
+  router.AddRoute(
+      "POST", "/v1/sip/pins/confirm", [&pin_store](const ApiRequest& request, HttpResponder responder) {
+        if (const Status status = request.CheckNoArguments(); !status)
+          return responder(MakeErrorResponse(status.GetError()));
+        pin_store.ConfirmAllPins([responder = std::move(responder)](const Status& status) {
+          responder(status ? MakeJsonResponse(json::object()) : MakeErrorResponse(status.GetError()));
+        });
+      });
+}
+
 }  // namespace
 
 void AddSipRoutes(HttpRouter& router, Scheduler& scheduler, ShortPinStore& pin_store,
                   const KeyRing& token_key) {
-  router.AddRoute(
-      "POST", "/v1/sip/pins",
-      [&scheduler, &pin_store](const ApiRequest& api_request, HttpResponder responder) {
-        const Result<SecretRequest> request =
-            ParseRequest(api_request, /*is_pin=*/true, scheduler.GetWallTime());
-        if (!request) return responder(MakeErrorResponse(request.GetError()));
-        const JoinClaims& claims = request->claims;
-        pin_store.IssuePin(
-            {claims.call_id, static_cast<size_t>(request->digit_count), request->lifetime_s * 1s,
-             request->idempotency_key},
-            claims.expiry_time,
-            [call_id = claims.call_id, responder = std::move(responder)](const Result<IssuedPin>& pin) {
-              if (!pin) return responder(MakeErrorResponse(pin.GetError()));
-              responder(MakeJsonResponse({{"call_id", call_id},
-                                          {"pin", pin->pin},
-                                          {"expires_at_us", pin->expiry_time.time_since_epoch().count()}}));
-            });
-      });
+  AddConfirmationRoutes(router, pin_store);
+  router.AddRoute("POST", "/v1/sip/pins",
+                  [&scheduler, &pin_store](const ApiRequest& api_request, HttpResponder responder) {
+                    const Result<SecretRequest> request =
+                        ParseRequest(api_request, /*is_pin=*/true, scheduler.GetWallTime());
+                    if (!request) return responder(MakeErrorResponse(request.GetError()));
+                    const JoinClaims& claims = request->claims;
+                    pin_store.IssuePin(
+                        {claims.call_id, static_cast<size_t>(request->digit_count), request->lifetime_s * 1s,
+                         request->idempotency_key},
+                        claims.expiry_time,
+                        [call_id = claims.call_id, responder = std::move(responder)](
+                            const Result<IssuedPin>& pin) { responder(MakePinResponse(call_id, pin)); });
+                  });
   router.AddRoute(
       "DELETE", "/v1/sip/pins/{pin}", [&pin_store](const ApiRequest& request, HttpResponder responder) {
         if (const Status status = request.CheckNoArguments(); !status)

@@ -42,7 +42,7 @@ struct CompositeOverlay {
   std::vector<ParticipantId> name_tiles;
   // With `is_recording`: the recording is not being saved.
   bool has_recording_fault = false;
-  // Of each tile. Empty in a request of release 0.2.0.
+  // Of each tile.
   std::map<ParticipantId, TileOwner> owners;
 
   bool operator==(const CompositeOverlay&) const = default;

@@ -62,8 +62,7 @@ struct StartRenditionRequest {
   bool is_pinned = false;
   // A recording that lost its node has found no free slot in the cluster, so it may take a provisional one.
   bool may_preempt = false;
-  // The recorded meeting may resume, so a request without `recording_id` only suspends the writer. Release
-  // 0.2.0 finishes it.
+  // The recorded meeting may resume, so a request without `recording_id` only suspends the writer.
   bool keeps_writer = false;
 
   RONDE_SERIALIZE(call_id, key, admission_class, layout, tiles, overlay, recording_id, audio_locations,
@@ -72,8 +71,7 @@ struct StartRenditionRequest {
 };
 
 // Applies `request` if the node has the writer of its recording, and fails with kNotFound otherwise. It
-// starts nothing, so it needs neither the metadata store nor a sender with authority. Release 0.2.0 has no
-// handler.
+// starts nothing, so it needs neither the metadata store nor a sender with authority.
 struct ResumeRecordingRequest {
   static constexpr MessageType kType{"encoding.resume_recording", Lane::kControl};
   using Response = StartRenditionResponse;
@@ -84,7 +82,7 @@ struct ResumeRecordingRequest {
 };
 
 // From a recorded composite that has neither requests nor input, to its edges. The response is true if the
-// edge has participants who are told of that recording. Release 0.2.0 has no handler.
+// edge has participants who are told of that recording.
 struct RecordedPresenceRequest {
   static constexpr MessageType kType{"encoding.recorded_presence", Lane::kControl};
   using Response = bool;

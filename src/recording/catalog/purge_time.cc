@@ -5,8 +5,7 @@
 namespace ronde {
 namespace {
 
-// The prefix is the key of release 0.2.0, which removes files on that evidence alone, and so must not see the
-// times of later releases. Both values are decimal microseconds.
+// The prefix is the key that release 0.2.0 stored. Both values are decimal microseconds.
 constexpr std::string_view kPurgeTimePrefix = "recording-purge-time";
 constexpr std::string_view kPurgeTimeKey = "recording-purge-time/2";
 

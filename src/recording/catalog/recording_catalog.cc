@@ -12,6 +12,7 @@ namespace {
 
 constexpr TimeDelta kRetryTimeout = 2s;
 constexpr BackoffPolicy kRetryPolicy = {.initial_delay = 100ms, .max_delay = 500ms};
+constexpr TimeDelta kCompletionPollInterval = 1s;
 // Each conflict means that another node's transaction succeeded.
 constexpr int kMaxConflictCount = 16;
 // About 8 MB. Repair and scrub visit recordings in the order of their keys.
@@ -323,9 +324,38 @@ Task<Result<CatalogRange>> RecordingCatalog::ReadRange(std::string prefix, std::
   co_return range;
 }
 
-// Every write is conditional on the revision of a key that it changes, so a repeat applies at most once.
+Task<Status> RecordingCatalog::CheckCompleteness() {
+  if (!completion_key_) co_return kOk;
+  MetadataTransaction transaction;
+  transaction.reads = {{*completion_key_}};
+  const Result<MetadataResponse> response = co_await SendTransaction(transaction, nullptr);
+  if (!response) co_return response.GetError();
+  if (response->reads.at(0).empty()) {
+    co_return Error{ErrorCode::kUnavailable,
+                    "the recording catalog is not complete: an operator must run \"ronde cluster restore\""};
+  }
+  completion_key_.reset();
+  co_return kOk;
+}
+
+Task<bool> RecordingCatalog::WaitUntilComplete() {
+  while (true) {
+    const Status status = co_await CheckCompleteness();
+    if (status) co_return true;
+    co_await SleepFor(scheduler_, kCompletionPollInterval);
+  }
+}
+
 Task<Result<MetadataResponse>> RecordingCatalog::ExecuteTransaction(MetadataTransaction transaction,
                                                                     bool* has_unanswered_write) {
+  const Status completeness = co_await CheckCompleteness();
+  if (!completeness) co_return completeness.GetError();
+  co_return co_await SendTransaction(transaction, has_unanswered_write);
+}
+
+// Every write is conditional on the revision of a key that it changes, so a repeat applies at most once.
+Task<Result<MetadataResponse>> RecordingCatalog::SendTransaction(MetadataTransaction transaction,
+                                                                 bool* has_unanswered_write) {
   const Timestamp deadline = scheduler_.GetNow() + kRetryTimeout;
   Backoff backoff(kRetryPolicy);
   retry_budget_.RecordFirstAttempt();

@@ -64,12 +64,19 @@ class RecordingCatalog {
 
   static constexpr size_t kMaxBatchSize = 64;
 
+  // Until `completion_key` exists, the catalog may lack changes, and every operation fails with kUnavailable.
   RecordingCatalog(Scheduler& scheduler, MetadataStore& store, PageFetcher fetch_page,
-                   WriteObserver on_written)
+                   WriteObserver on_written, std::optional<std::string> completion_key = {})
       : scheduler_(scheduler),
         store_(store),
         fetch_page_(std::move(fetch_page)),
-        on_written_(std::move(on_written)) {}
+        on_written_(std::move(on_written)),
+        completion_key_(std::move(completion_key)) {}
+
+  // Once the catalog is known to be complete, it stays so, and none of these reads the store.
+  bool IsKnownComplete() const { return !completion_key_; }
+  Task<Status> CheckCompleteness();
+  Task<bool> WaitUntilComplete();
 
   void SetHolderAssigner(HolderAssigner assign_holders) { assign_holders_ = std::move(assign_holders); }
 
@@ -105,6 +112,7 @@ class RecordingCatalog {
  private:
   using PagePointer = std::shared_ptr<const ArchivePage>;
 
+  Task<Result<MetadataResponse>> SendTransaction(MetadataTransaction transaction, bool* has_unanswered_write);
   Task<Result<PagePointer>> LoadPage(PageReference reference);
   // `entries` and `page_lookup` are the results of one transaction.
   Task<Result<StoredRecording>> ResolveRecording(RecordingId recording_id, std::vector<MetadataEntry> entries,
@@ -114,6 +122,7 @@ class RecordingCatalog {
   MetadataStore& store_;
   const PageFetcher fetch_page_;
   const WriteObserver on_written_;
+  std::optional<std::string> completion_key_;  // Reset once it exists.
   HolderAssigner assign_holders_ = [](const RecordingId&, RecordingRecord&) {};
   RetryBudget retry_budget_;
   std::map<RecordingId, PagePointer> cached_pages_;  // A page never changes.

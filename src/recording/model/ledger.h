@@ -157,7 +157,7 @@ struct RecordingRecord {
   // When the call first had video during the recording, whether or not a writer received it.
   std::optional<WallTime> video_start_time;
   StopReason stop_reason = StopReason::kRequested;
-  // The cluster generation in which the record was created, or last compared with its copies on the disks.
+  // The cluster generation in which the record was created.
   uint32_t cluster_generation = 0;
   // Of the last start request, until the controller has seen a participant. Meanwhile any meeting is
   // recorded.
@@ -194,9 +194,6 @@ struct RecordingRecord {
   uint64_t GetFirstSegmentIndex(uint32_t number) const;
   std::optional<uint32_t> FindLedgerNumber(uint64_t segment_index) const;
   RecordingState GetState() const;
-  // Whether the record is active, and has not been compared with its copies since the restore of
-  // `generation`.
-  bool PredatesGeneration(uint32_t generation) const { return !stop_time && cluster_generation < generation; }
   void UpdateStorageNodes();
   uint64_t CountSealedSegments() const;
   // Does nothing if the recording is stopped already. Returns true if it was active.

@@ -202,23 +202,6 @@ struct QueryFilesRequest {
   RONDE_SERIALIZE(recording_id)
 };
 
-// The response is true once the node has compared each recording that its disk had at its start with the
-// catalog. Release 0.2.0 has no handler.
-struct QueryMergeRequest {
-  static constexpr MessageType kType{"recording.query_merge", Lane::kControl};
-  using Response = bool;
-};
-
-// The node merges the call's active recordings that its disk had at its start into the catalog. The response
-// is false if that failed, and an error if it cannot tell which there are. Release 0.2.0 has no handler.
-struct MergeCallRequest {
-  static constexpr MessageType kType{"recording.merge_call", Lane::kControl};
-  using Response = bool;
-
-  CallId call_id;
-  RONDE_SERIALIZE(call_id)
-};
-
 // Asks a replica to compare a recording's copies with its metadata.
 struct CheckRecordingMessage {
   static constexpr MessageType kType{"recording.check_recording", Lane::kControl};

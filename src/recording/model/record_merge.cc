@@ -141,9 +141,7 @@ bool MergeRecord(const RecordingRecord& copy, RecordingRecord& record) {
   return has_changed || copy.deletion_time;
 }
 
-bool ContainsRecord(RecordingRecord copy, RecordingRecord record) {
-  // Release 0.2.0 does not store `bucket_urls`. Each claim that extends it also raises `attempt_count`.
-  if (record.upload) record.upload->bucket_urls.clear();
+bool ContainsRecord(RecordingRecord copy, const RecordingRecord& record) {
   return !MergeRecord(record, copy);
 }
 

@@ -9,8 +9,8 @@ namespace ronde {
 // changes nothing. Returns true if `record` has changed.
 bool MergeRecord(const RecordingRecord& copy, RecordingRecord& record);
 
-// True if `copy`, as any release stores it, has all changes of `record`.
-bool ContainsRecord(RecordingRecord copy, RecordingRecord record);
+// True if `copy` has all changes of `record`.
+bool ContainsRecord(RecordingRecord copy, const RecordingRecord& record);
 
 // Makes `record`, if it is a tombstone, ask for the deletion of the objects that only `copy` names. Only a
 // copy from before a restore can name any that still exist. Returns true if `record` has changed.

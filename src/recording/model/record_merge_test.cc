@@ -41,10 +41,12 @@ TEST(RecordMergeTest, StoredSegmentsReplaceMarker) {
   EXPECT_EQ(record.CountSealedSegments(), 2);
 }
 
-TEST(RecordMergeTest, CopyOfRelease020NeedsNoBucketUrls) {
+TEST(RecordMergeTest, CopyNeedsEachAttemptAndBucket) {
   const RecordingRecord record{.upload = UploadState{.attempt_count = 2, .bucket_urls = {"bucket"}}};
-  EXPECT_TRUE(ContainsRecord({.upload = UploadState{.attempt_count = 2}}, record));
-  EXPECT_FALSE(ContainsRecord({.upload = UploadState{.attempt_count = 1}}, record));
+  EXPECT_TRUE(ContainsRecord(record, record));
+  EXPECT_FALSE(ContainsRecord({.upload = UploadState{.attempt_count = 2}}, record));
+  EXPECT_FALSE(
+      ContainsRecord({.upload = UploadState{.attempt_count = 1, .bucket_urls = {"bucket"}}}, record));
 }
 
 TEST(RecordMergeTest, DeletionWinsInEitherOrder) {

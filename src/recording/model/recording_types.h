@@ -36,7 +36,7 @@ enum class StopReason : uint8_t {
   kParticipantsLeft,
   kParticipantsLost,  // A participant lost its connection, and did not resume in time.
   kNeverStarted,      // Nobody joined the call.
-  kCatalogRestored,   // The metadata store lost the record, and the disks did not know the stop.
+  kCatalogRestored,   // It was active at a restore of the metadata store, or no disk knew its stop.
 };
 
 // Why an active recording is not being saved. Stored values: append only.

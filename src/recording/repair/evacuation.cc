@@ -80,6 +80,11 @@ Task<Status> EvacuateSegments(RepairContext& repair_context, LocalRecordings& re
   };
   for (int unverified_pass_count = 0;;) {
     co_await SleepFor(context.scheduler, kPassInterval);
+    const Status completeness = co_await context.catalog.CheckCompleteness();
+    if (!completeness) {
+      log_delay(completeness.GetError().message);
+      continue;
+    }
     std::optional<std::string> unverified_cause;
     Result<std::set<RecordingId>> recording_ids = co_await recordings.ListStoredRecordings();
     if (!recording_ids) {

@@ -23,14 +23,6 @@ LocalRecordings::LocalRecordings(RepairContext& context, LedgerFiles& ledger_fil
       store_(store),
       on_record_(std::move(on_record)),
       copy_repair_(context_, record_files),
-      merge_handler_(context_.messenger.RegisterRequestHandler<QueryMergeRequest>(
-          [this](const MessageSender&, const QueryMergeRequest&, const auto& responder) {
-            responder(has_listed_disk_ && has_listed_copies_ && unmerged_ids_.empty());
-          })),
-      call_handler_(context_.messenger.RegisterRequestHandler<MergeCallRequest>(
-          [this](const MessageSender&, const MergeCallRequest& request, const auto& responder) {
-            tasks_.AddTask(MergeActiveRecordings(request.call_id), responder);
-          })),
       files_handler_(context_.messenger.RegisterRequestHandler<QueryFilesRequest>(
           [this](const MessageSender&, const QueryFilesRequest& request, const auto& responder) {
             tasks_.AddTask(HasFiles(request.recording_id), responder);
@@ -64,26 +56,6 @@ Task<Result<bool>> LocalRecordings::HasFiles(RecordingId recording_id) {
   co_return entries_.contains(recording_id) || (*copy && !(*copy)->record.deletion_time);
 }
 
-Task<Result<bool>> LocalRecordings::MergeActiveRecordings(CallId call_id) {
-  if (!has_listed_copies_) co_return Error{ErrorCode::kUnavailable, "the disk is not listed yet"};
-  std::vector<RecordingId> recording_ids;
-  for (auto id = unmerged_ids_.lower_bound(call_id); id != unmerged_ids_.end() && id->starts_with(call_id);
-       ++id) {
-    if (const auto parsed_id = ParseCallId(*id); parsed_id && *parsed_id == call_id)
-      recording_ids.push_back(*id);
-  }
-  for (const RecordingId& recording_id : recording_ids) {
-    const Result<std::optional<RecordCopy>> copy = co_await record_files_.ReadCopy(recording_id);
-    if (!copy) co_return copy.GetError();
-    if (!*copy || (*copy)->record.stop_time) continue;
-    const Result<StoredRecording> stored = co_await context_.catalog.ReadRecording(recording_id);
-    if (stored) continue;
-    const Result<ReconciledRecording> recording = co_await ReconcileRecording(recording_id, stored);
-    if (!recording) co_return false;
-  }
-  co_return true;
-}
-
 bool LocalRecordings::AddLedger(const LedgerId& ledger_id, const std::vector<NodeId>& nodes) {
   Entry& entry = entries_[ledger_id.recording_id];
   entry.ledgers.insert(ledger_id);
@@ -96,48 +68,42 @@ bool LocalRecordings::AddLedger(const LedgerId& ledger_id, const std::vector<Nod
 Task<Status> LocalRecordings::LoadLedgers() {
   const Result<std::map<LedgerId, uint32_t>> ledgers = co_await ledger_files_.ListLedgers();
   if (!ledgers) co_return ledgers.GetError();
-  for (const auto& ledger : *ledgers) {
-    AddLedger(ledger.first, {});
-    if (!has_listed_disk_ && context_.GetClusterGeneration() > 0)
-      unmerged_ids_.insert(ledger.first.recording_id);
-  }
+  for (const auto& ledger : *ledgers) AddLedger(ledger.first, {});
   has_listed_disk_ = true;
   co_return kOk;
 }
 
-Task<Result<std::vector<RecordCopy>>> LocalRecordings::ListCopiesWithoutLedgers() {
+Task<Result<std::vector<RecordCopy>>> LocalRecordings::ListCopiesWithoutLedgers(Status* read_status) {
   std::vector<RecordingId> recording_ids;
   recording_ids.reserve(entries_.size());
   for (const auto& entry : entries_) recording_ids.push_back(entry.first);
-  return record_files_.ListCopies(std::move(recording_ids));
+  return record_files_.ListCopies(std::move(recording_ids), read_status);
 }
 
-Task<Result<std::set<RecordingId>>> LocalRecordings::ListStoredRecordings() {
+Task<Result<std::set<RecordingId>>> LocalRecordings::ListStoredRecordings(Status* read_status) {
   const Status status = co_await LoadLedgers();
   if (!status) co_return status.GetError();
   std::set<RecordingId> recording_ids;
   for (const auto& entry : entries_) recording_ids.insert(entry.first);
-  const Result<std::vector<RecordCopy>> copies = co_await ListCopiesWithoutLedgers();
+  const Result<std::vector<RecordCopy>> copies = co_await ListCopiesWithoutLedgers(read_status);
   if (!copies) co_return copies.GetError();
   for (const RecordCopy& copy : *copies) recording_ids.insert(copy.recording_id);
   co_return recording_ids;
 }
 
 Task<Result<std::vector<RecordCopy>>> LocalRecordings::SweepRecordCopies() {
-  Result<std::vector<RecordCopy>> copies = co_await ListCopiesWithoutLedgers();
+  Result<std::vector<RecordCopy>> copies = co_await ListCopiesWithoutLedgers(nullptr);
   if (!copies) co_return copies.GetError();
   std::vector<RecordCopy> outdated_copies;
   for (RecordCopy& copy : *copies) {
     copy_repair_.HandleRecord(copy.recording_id, copy.record);
     if (copy.cluster_generation != context_.GetClusterGeneration()) {
-      unmerged_ids_.insert(copy.recording_id);
       outdated_copies.push_back(std::move(copy));
     } else if (context_.scheduler.GetWallTime() - copy.write_time >= kMaxBackupAge) {
       spdlog::info("event=recording_record_copy_removed recording_id={} reason=expired", copy.recording_id);
       std::ignore = co_await record_files_.RemoveCopy(copy.recording_id);
     }
   }
-  has_listed_copies_ = true;
   co_return outdated_copies;
 }
 
@@ -164,9 +130,10 @@ bool LocalRecordings::MayHaveUnlistedSegments(const StoredRecording& recording) 
 
 Task<Result<ReconciledRecording>> LocalRecordings::ReconcileRecording(RecordingId recording_id,
                                                                       Result<StoredRecording> stored) {
-  const LocalFiles files{record_files_, ledger_files_, recording_id, ListLedgers(recording_id)};
+  const LocalFiles files = GetLocalFiles(recording_id);
   Result<ReconciledRecording> recording = co_await ReconcileWithLocalFiles(context_, files, stored);
-  if (recording || recording.GetError().code == ErrorCode::kNotFound) unmerged_ids_.erase(recording_id);
+  if (!recording && recording.GetError().code == ErrorCode::kNotFound && !files.ledger_ids.empty())
+    co_return Error{ErrorCode::kUnavailable, recording.GetError().message};
   if (!recording) co_return recording;
   if (const auto entry = entries_.find(recording_id); entry != entries_.end())
     entry->second.is_reconciled = recording->unlisted_ledgers.empty();

@@ -3,7 +3,7 @@
 #include <map>
 #include <set>
 
-#include "recording/repair/catalog_restore.h"
+#include "recording/repair/disk_merge.h"
 #include "recording/repair/record_copy_repair.h"
 #include "recording/repair/recording_repair.h"
 #include "recording/store/segment_store.h"
@@ -35,8 +35,12 @@ class LocalRecordings {
   // Adds the ledgers on the disk.
   Task<Status> LoadLedgers();
   bool HasListedDisk() const { return has_listed_disk_; }
-  // Lists the recordings with a ledger or a copy of their record on the disk.
-  Task<Result<std::set<RecordingId>>> ListStoredRecordings();
+  // Lists the recordings with a ledger or a copy of their record on the disk. See `RecordFiles::ListCopies`
+  // for `read_status`.
+  Task<Result<std::set<RecordingId>>> ListStoredRecordings(Status* read_status = nullptr);
+  LocalFiles GetLocalFiles(const RecordingId& recording_id) const {
+    return {record_files_, ledger_files_, recording_id, ListLedgers(recording_id)};
+  }
   // Of the record copies without ledgers, it returns those that predate a restore, and removes the
   // others once they are old.
   Task<Result<std::vector<RecordCopy>>> SweepRecordCopies();
@@ -56,10 +60,9 @@ class LocalRecordings {
   std::set<LedgerId> ListLedgers(const RecordingId& recording_id) const;
   void ObserveRecord(const StoredRecording& recording);
   void ForgetLedger(const LedgerId& ledger_id);
-  Task<Result<std::vector<RecordCopy>>> ListCopiesWithoutLedgers();
+  Task<Result<std::vector<RecordCopy>>> ListCopiesWithoutLedgers(Status* read_status);
   Task<Result<std::optional<RecordingRecord>>> ReadRecordCopy(ReadRecordCopyRequest request);
   Task<Result<bool>> HasFiles(RecordingId recording_id);
-  Task<Result<bool>> MergeActiveRecordings(CallId call_id);
   Task<Status> RemoveDeletedLedgers(std::set<LedgerId> ledger_ids);
 
   RepairContext& repair_context_;
@@ -71,11 +74,6 @@ class LocalRecordings {
   RecordCopyRepair copy_repair_;
   std::map<RecordingId, Entry> entries_;
   bool has_listed_disk_ = false;
-  bool has_listed_copies_ = false;
-  // Their files may predate a restore, and have not been compared with the catalog.
-  std::set<RecordingId> unmerged_ids_;
-  Registration merge_handler_;
-  Registration call_handler_;
   Registration files_handler_;
   Registration copy_handler_;
   TaskSet tasks_;

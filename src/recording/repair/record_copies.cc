@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include "recording/model/record_merge.h"
-#include "recording/repair/catalog_restore.h"
 #include "recording/repair/replica_client.h"
 
 namespace ronde {
@@ -33,8 +32,6 @@ void AssignRecordHolders(const RecordingContext& context, const RecordingId& rec
                          RecordingRecord& record) {
   const std::vector<NodeId> holders = ListRecordHolders(context, record);
   if (holders.size() >= kReplicaCount || IsArchivePage(recording_id)) return;
-  // New copies of an unconfirmed record would count towards its confirmation.
-  if (PredatesRestore(context, record)) return;
   const std::vector<NodeIdentity> selected_nodes =
       ReplicaSelector(recording_id)
           .SelectReplicas(context.membership.GetLiveNodes(), holders, context.scheduler.GetNow());

@@ -1,6 +1,5 @@
 #include "recording/repair/record_copy_repair.h"
 
-#include "recording/repair/catalog_restore.h"
 #include "recording/repair/record_copies.h"
 #include "recording/repair/recording_repair.h"
 
@@ -58,7 +57,7 @@ void RecordCopyRepair::HandleNodeChange(NodeId node_id) {
 }
 
 void RecordCopyRepair::StartPass() {
-  if (tasks_.GetTaskCount() > 0 || MayAwaitRegistrations(context_))
+  if (tasks_.GetTaskCount() > 0 || !context_.catalog.IsKnownComplete())
     return timer_.StartNoLaterThan(context_.scheduler.GetNow() + kPassDelay);
   const auto has_changed = [this](NodeId node_id) { return changed_nodes_.contains(node_id); };
   for (const auto& [recording_id, nodes] : storage_nodes_) {
@@ -98,7 +97,6 @@ Task<Status> RecordCopyRepair::RepairCopies(RecordingId recording_id, ReplicaSel
     if (!*copy || !(*copy)->record.deletion_time) co_return kOk;
     stored = StoredRecording{recording_id, (*copy)->record};
   }
-  if (stored) stored = co_await ConfirmGeneration(context_, *stored);
   if (!stored) co_return stored.GetError();
   if (!NeedsCopies(stored->record)) co_return kOk;
   co_return co_await ReplicateRecord(context_, *stored, selector);

@@ -104,10 +104,7 @@ Task<Status> RepairScheduler::SweepDisk() {
   while (true) {
     Result<std::vector<RecordCopy>> outdated_copies = co_await recordings_.SweepRecordCopies();
     if (outdated_copies) {
-      for (const RecordCopy& copy : std::exchange(*outdated_copies, {})) {
-        ScheduleCheck(copy.recording_id, 0s);
-        jobs_.at(copy.recording_id).deletion_time = copy.record.deletion_time;
-      }
+      for (const RecordCopy& copy : std::exchange(*outdated_copies, {})) ScheduleCheck(copy.recording_id, 0s);
     }
     const WallTime next_time =
         context_.scheduler.GetWallTime() + (outdated_copies ? kDiskSweepInterval : kStartDelay);
@@ -195,10 +192,7 @@ void RepairScheduler::StartJobs(Queue& queue) {
 
   std::vector<RecordingId> recording_ids;
   while (!queue.jobs.empty() && recording_ids.size() < 4 * queue.max_running_count) {
-    const bool is_deletion_next = recording_ids.size() % 2 == 1 && queue.jobs.rbegin()->deletion_time;
-    const auto job = is_deletion_next || queue.jobs.begin()->deletion_time ? std::prev(queue.jobs.end())
-                                                                           : queue.jobs.begin();
-    recording_ids.push_back(queue.jobs.extract(job).value().recording_id);
+    recording_ids.push_back(queue.jobs.extract(queue.jobs.begin()).value().recording_id);
     // This attempt covers the requests so far.
     jobs_.at(recording_ids.back()).due_time.reset();
   }
@@ -215,6 +209,7 @@ void RepairScheduler::StartJobs(Queue& queue) {
 Task<std::vector<Result<StoredRecording>>> RepairScheduler::ReadRecords(
     std::vector<RecordingId> recording_ids) {
   static_assert(4 * kMaxRunningInspections <= RecordingCatalog::kMaxBatchSize);
+  co_await context_.catalog.WaitUntilComplete();
   const TimeDelta interval =
       TimeDelta(1s) * std::ssize(context_.membership.GetLiveNodes()) / kMaxClusterReadsPerSecond;
   co_await read_pacer_.WaitForTurn(interval * std::ssize(recording_ids), interval * kReadBurstCount);
@@ -222,8 +217,7 @@ Task<std::vector<Result<StoredRecording>>> RepairScheduler::ReadRecords(
 }
 
 RepairScheduler::JobKey RepairScheduler::MakeJobKey(const RecordingId& recording_id) const {
-  return {jobs_.at(recording_id).deletion_time, -CountFailedNodes(recording_id),
-          -GetCreationTime(recording_id).time_since_epoch(), recording_id};
+  return {-CountFailedNodes(recording_id), -GetCreationTime(recording_id).time_since_epoch(), recording_id};
 }
 
 int RepairScheduler::CountFailedNodes(const RecordingId& recording_id) const {

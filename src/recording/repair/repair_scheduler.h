@@ -35,18 +35,13 @@ class RepairScheduler {
     std::optional<Timestamp> due_time;
     bool is_queued = false;  // In a queue, or running.
     bool is_urgent = false;
-    // Of a local tombstone that a restored catalog may lack.
-    std::optional<WallTime> deletion_time;
     int failed_attempt_count = 0;
     // Of the last attempt.
     size_t missing_copy_count = 0;
     std::optional<NodeId> reporting_node;
   };
-  // The recordings with the fewest copies go first. Among those the newest do, because a restored catalog
-  // lacks them, and they may be waiting to continue. Deletions sort last, by ascending time, and a batch
-  // takes half of its jobs from that end: a restored catalog serves the deleted recording until then.
+  // The recordings with the fewest copies go first, and among those the newest.
   struct JobKey {
-    std::optional<WallTime> deletion_time;
     int negated_failed_node_count = 0;
     TimeDelta negated_creation_time{};
     RecordingId recording_id;

@@ -106,6 +106,7 @@ TEST_F(ObjectDeletionTest, DeletionAfterRestoreRemovesUploadThatTheBackupLacks) 
   ASSERT_THAT(bucket.objects, SizeIs(3));
   for (size_t index = 0; index < cluster.GetNodeCount(); ++index) cluster.GetDisk(index).SetLatency(200ms);
   cluster.RestoreBackup(backup);
+  cluster.CompleteCatalog();
   DeleteRecording(id);
   world.RunFor(30s);
   EXPECT_THAT(bucket.objects, SizeIs(0));

@@ -45,6 +45,7 @@ class RandomOperationTest : public testing::TestWithParam<uint64_t> {
         return DecommissionNode(index);
       case 2:
         cluster.RestoreBackup(backups[random.GenerateBelow(backups.size())]);
+        cluster.CompleteCatalog();
         if (random.GenerateBoolean(0.5)) DecommissionNode(index);
         return world.RunFor(30s);
       case 3:

@@ -4,7 +4,6 @@
 
 #include "recording/model/messages.h"
 #include "recording/model/timeline.h"
-#include "recording/repair/catalog_restore.h"
 #include "recording/repair/record_copies.h"
 #include "recording/repair/saved_record.h"
 #include "recording/service/recording_start.h"
@@ -50,7 +49,7 @@ Task<Result<RecordingSummary>> StopRecording(RecordingContext& context, Recordin
     if (record.deletion_time) return CreateNotFoundError(recording_id);
     return record.SetStopTime(now, reason) ? Change::kWrite : Change::kNone;
   };
-  Result<StoredRecording> stored = co_await UpdateConfirmedRecording(context, recording_id, set_stop_time);
+  Result<StoredRecording> stored = co_await context.catalog.UpdateRecording(recording_id, set_stop_time);
   if (!stored) co_return stored.GetError();
   // The stop may be that of an earlier request, which failed before it sent the copies.
   SendRecordCopies(context, *stored);
@@ -72,20 +71,9 @@ Task<Result<RecordingSummary>> StopRecording(RecordingContext& context, Recordin
 
 Task<Status> StopCallRecording(RecordingContext& context, StopRequest request,
                                std::function<void()> on_stored) {
-  // The call's settings store an end, which therefore also stops a recording that is inserted later.
-  CallMerge merge = CallMerge::kComplete;
-  if (!request.end_version) merge = co_await MergeCallRecordings(context, request.call_id);
   const Result<ActiveRecording> active =
       co_await context.catalog.FindActiveRecording(request.call_id, FenceAccess::kWrite);
   if (!active) co_return active.GetError();
-  if (merge != CallMerge::kComplete) {
-    if (!active->id) co_return CreateUnmergedCallError(request.call_id);
-    // The recording in the backup may have stopped, and have a successor.
-    Result<StoredRecording> stored = co_await context.catalog.ReadRecording(*active->id);
-    if (stored) stored = co_await ConfirmGeneration(context, *stored);
-    if (!stored) co_return stored.GetError();
-    if (stored->record.stop_time) co_return CreateUnmergedCallError(request.call_id);
-  }
   if (!active->id) co_return kOk;
   const bool is_later = request.time && GetCreationTime(*active->id) > *request.time;
   // The time of an end precedes its write, and a start between the two has not seen it.
@@ -119,7 +107,7 @@ Task<Status> DeleteRecording(RecordingContext& context, RecordingId recording_id
     return Change::kWrite;
   };
   const Result<StoredRecording> stored =
-      co_await UpdateConfirmedRecording(context, recording_id, write_tombstone);
+      co_await context.catalog.UpdateRecording(recording_id, write_tombstone);
   if (!stored) co_return stored.GetError();
   SendRecordCopies(context, *stored);
   co_return kOk;

@@ -4,6 +4,7 @@
 #include "recording/reader/recording_listing.h"
 #include "recording/reader/recording_reader.h"
 #include "recording/reader/speech_reader.h"
+#include "recording/repair/catalog_rebuild.h"
 #include "recording/repair/evacuation.h"
 #include "recording/repair/repair_scheduler.h"
 #include "recording/repair/replica_client.h"
@@ -26,7 +27,8 @@ struct RecordingService::Components {
                     [this](const LedgerId& ledger_id, const std::vector<NodeId>& nodes) {
                       return FetchSegment(context, {ledger_id}, nodes);
                     },
-                    std::bind_front(&Components::AnnounceWrite, this))},
+                    std::bind_front(&Components::AnnounceWrite, this),
+                    GetRebuildCompletionKey(environment.membership))},
         repair_context{context, environment.repair_rate},
         files(environment.disk),
         record_files(context, environment.disk),
@@ -42,6 +44,7 @@ struct RecordingService::Components {
                            zone_rebalancer.HandleRecord(recording, has_ledgers);
                          }),
         repair_scheduler(context, local_recordings),
+        catalog_rebuild(context, environment.metadata_store, local_recordings),
         zone_rebalancer(context, environment.repair_rate),
         tail_store(context),
         writer_host(context, std::bind_front(&RepairScheduler::ScheduleCheck, &repair_scheduler),
@@ -85,27 +88,6 @@ struct RecordingService::Components {
                   std::move(callback));
   }
 
-  // Likewise, but `create_task` runs after `ConfirmBeforeRead`, so it must own its arguments.
-  template <typename T, typename Function>
-  void RunRead(const RecordingId& recording_id, Callback<T> callback, Function create_task) {
-    RunRequest(recording_id, std::move(callback),
-               [&] { return ConfirmAndRead<T>(recording_id, create_task); });
-  }
-
-  template <typename T>
-  Task<Result<T>> ConfirmAndRead(RecordingId recording_id, std::function<Task<Result<T>>()> create_task) {
-    const Status status = co_await ConfirmBeforeRead(context, recording_id);
-    if (!status) co_return status.GetError();
-    co_return co_await create_task();
-  }
-
-  Task<Result<RecordingPage>> ConfirmAndList(RecordingQuery query) {
-    const bool is_catalog_complete = co_await IsCatalogComplete(context);
-    Result<RecordingPage> page = co_await ronde::ListRecordings(context, query);
-    if (page) page->is_complete &= is_catalog_complete;
-    co_return page;
-  }
-
   RecordingObserver observer;
   RecordingContext context;
   RepairContext repair_context;
@@ -115,6 +97,7 @@ struct RecordingService::Components {
   SegmentStore store;
   LocalRecordings local_recordings;
   RepairScheduler repair_scheduler;
+  CatalogRebuild catalog_rebuild;
   ZoneRebalancer zone_rebalancer;
   TailStore tail_store;
   WriterHost writer_host;
@@ -197,22 +180,19 @@ void RecordingService::FindActiveRecording(const CallId& call_id,
 
 Task<Result<ActiveRecord>> RecordingService::ReadActiveRecord(CallId call_id) {
   RecordingContext& context = components_->context;
-  const CallMerge merge = co_await MergeCallRecordings(context, call_id);
   const Result<ActiveRecording> active = co_await context.catalog.FindActiveRecording(call_id);
   if (!active) co_return active.GetError();
   if (active->id) {
-    Result<StoredRecording> stored = co_await context.catalog.ReadRecording(*active->id);
-    if (stored) stored = co_await ConfirmGeneration(context, *stored);
+    const Result<StoredRecording> stored = co_await context.catalog.ReadRecording(*active->id);
     if (!stored) co_return stored.GetError();
     if (!stored->record.stop_time) co_return ActiveRecord{*stored, stored->revision};
   }
-  if (merge == CallMerge::kPending) co_return CreateUnmergedCallError(call_id);
   co_return ActiveRecord{.revision = active->revision};
 }
 
 Task<Result<StoredRecording>> RecordingService::UpdateRecord(RecordingId recording_id,
                                                              RecordingCatalog::Mutation mutation) {
-  return UpdateConfirmedRecording(components_->context, std::move(recording_id), std::move(mutation));
+  return components_->context.catalog.UpdateRecording(std::move(recording_id), std::move(mutation));
 }
 
 Task<Result<RecordingService::LastActivity>> RecordingService::FindLastActivityTime(
@@ -277,6 +257,13 @@ size_t RecordingService::CountPendingUploads() const {
   return components_->uploads ? components_->uploads->CountPendingUploads() : 0;
 }
 
+bool RecordingService::IsCatalogComplete() const { return components_->context.catalog.IsKnownComplete(); }
+
+void RecordingService::CompleteCatalog(RebuildRequest request, Callback<RebuildProgress> callback) {
+  components_->tasks.AddTask(components_->catalog_rebuild.CompleteCatalog(std::move(request)),
+                             std::move(callback));
+}
+
 void RecordingService::EvacuateSegments(Callback<std::monostate> callback) {
   components_->tasks.AddTask(
       ronde::EvacuateSegments(components_->repair_context, components_->local_recordings,
@@ -287,41 +274,42 @@ void RecordingService::EvacuateSegments(Callback<std::monostate> callback) {
 size_t RecordingService::GetUnevacuatedCount() const { return components_->unevacuated_count; }
 
 void RecordingService::ListRecordings(RecordingQuery query, Callback<RecordingPage> callback) {
-  components_->tasks.AddTask(components_->ConfirmAndList(std::move(query)), std::move(callback));
+  components_->tasks.AddTask(ronde::ListRecordings(components_->context, std::move(query)),
+                             std::move(callback));
 }
 
 void RecordingService::CheckExistence(const RecordingId& recording_id, Callback<std::monostate> callback) {
-  components_->RunRead<StoredRecording>(
+  components_->RunRequest<StoredRecording>(
       recording_id,
       [recording_id, callback = std::move(callback)](const Result<StoredRecording>& stored) {
         if (!stored) return callback(stored.GetError());
         callback(stored->record.deletion_time ? Status(CreateNotFoundError(recording_id)) : kOk);
       },
-      [=, this] { return components_->context.catalog.ReadRecording(recording_id); });
+      [&] { return components_->context.catalog.ReadRecording(recording_id); });
 }
 
 void RecordingService::GetRecording(const RecordingId& recording_id, Callback<RecordingTimeline> callback) {
-  components_->RunRead(recording_id, std::move(callback), [=, this] {
+  components_->RunRequest(recording_id, std::move(callback), [&] {
     return components_->reader.ReadTimeline(recording_id, UnreachableSegments::kFail);
   });
 }
 
 void RecordingService::GetReachablePart(const RecordingId& recording_id,
                                         Callback<RecordingTimeline> callback) {
-  components_->RunRead(recording_id, std::move(callback), [=, this] {
+  components_->RunRequest(recording_id, std::move(callback), [&] {
     return components_->reader.ReadTimeline(recording_id, UnreachableSegments::kMarkAsGap);
   });
 }
 
 void RecordingService::GetTimelineEntries(const RecordingId& recording_id, UnreachableSegments unreachable,
                                           Callback<RecordingTimeline> callback) {
-  components_->RunRead(recording_id, std::move(callback),
-                       [=, this] { return components_->reader.ReadEntries(recording_id, unreachable); });
+  components_->RunRequest(recording_id, std::move(callback),
+                          [&] { return components_->reader.ReadEntries(recording_id, unreachable); });
 }
 
 void RecordingService::ListSegments(const RecordingId& recording_id, uint64_t first_index, uint32_t max_count,
                                     Callback<std::vector<TimelineSegment>> callback) {
-  components_->RunRead(recording_id, std::move(callback), [=, this] {
+  components_->RunRequest(recording_id, std::move(callback), [&] {
     return components_->reader.ListSegments(recording_id, first_index, max_count);
   });
 }
@@ -336,7 +324,7 @@ void RecordingService::ReadSegment(const RecordingId& recording_id, uint64_t seg
 
 void RecordingService::ReadStoredSegment(const RecordingId& recording_id, uint64_t segment_index,
                                          Callback<Segment> callback) {
-  components_->RunRead(recording_id, std::move(callback), [=, this] {
+  components_->RunRequest(recording_id, std::move(callback), [&] {
     // No composite ledger has this index either.
     return components_->reader.ReadSavedSegment(recording_id,
                                                 std::min(segment_index, kFirstTrackSegmentIndex - 1));
@@ -345,14 +333,14 @@ void RecordingService::ReadStoredSegment(const RecordingId& recording_id, uint64
 
 void RecordingService::ReadSpeech(const RecordingId& recording_id, const SpeechQuery& query,
                                   Callback<SpeechTracks> callback) {
-  components_->RunRead(recording_id, std::move(callback),
-                       [=, this] { return components_->speech_reader.ReadSpeech(recording_id, query); });
+  components_->RunRequest(recording_id, std::move(callback),
+                       [&] { return components_->speech_reader.ReadSpeech(recording_id, query); });
 }
 
 void RecordingService::VerifyRecording(const RecordingId& recording_id,
                                        Callback<VerificationReport> callback) {
-  components_->RunRead(recording_id, std::move(callback),
-                       [=, this] { return components_->reader.VerifyCopies(recording_id); });
+  components_->RunRequest(recording_id, std::move(callback),
+                          [&] { return components_->reader.VerifyCopies(recording_id); });
 }
 
 }  // namespace ronde

@@ -11,6 +11,7 @@
 #include "media/model/recording_sink.h"
 #include "recording/catalog/recording_catalog.h"
 #include "recording/model/meeting_status.h"
+#include "recording/model/rebuild_request.h"
 #include "recording/model/recording_types.h"
 #include "recording/model/segment.h"
 #include "recording/model/speech_query.h"
@@ -134,6 +135,11 @@ class RecordingService {
   DegradedRecordings ListDegradedRecordings() const;
   // The stopped recordings that this node has yet to upload.
   size_t CountPendingUploads() const;
+
+  // False from a restore of the metadata store until `CompleteCatalog` has succeeded on any node. Meanwhile
+  // every request fails with kUnavailable.
+  bool IsCatalogComplete() const;
+  void CompleteCatalog(RebuildRequest request, Callback<RebuildProgress> callback);
 
   // Calls `callback` once no segment depends on this node's disk. The node must be marked as decommissioning.
   // After an error, the disk must be kept.

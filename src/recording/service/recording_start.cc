@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "recording/repair/catalog_restore.h"
 #include "recording/store/disk_probe.h"
 
 // See base/io/task.h for why no temporary is part of a co_await expression.
@@ -21,7 +20,6 @@ Task<Result<std::optional<StoredRecording>>> RepeatStart(RecordingContext& conte
                                                          RecordingChange active, WallTime request_time,
                                                          std::optional<WallTime> call_end_time) {
   Result<StoredRecording> stored = co_await context.catalog.ReadRecording(*active.recording_id);
-  if (stored) stored = co_await ConfirmGeneration(context, *stored);
   if (!stored) co_return stored.GetError();
   if (stored->record.stop_time) co_return std::optional(*stored);
 
@@ -115,7 +113,6 @@ Task<Result<StoredRecording>> StartRecording(RecordingContext& context, MeetingQ
   const Timestamp deadline = context.scheduler.GetNow() + kStartTimeout - age;
   std::optional<LatestStops> initial_stops;
   for (Backoff backoff(kRetryPolicy); context.scheduler.GetNow() < deadline;) {
-    const CallMerge merge = co_await MergeCallRecordings(context, call_id);
     WallTime now = context.scheduler.GetWallTime();
     const Task<Result<std::optional<WallTime>>> end_time_read = ReadCallEndTime(queries, request);
     const Result<ActiveRecording> active =
@@ -131,8 +128,6 @@ Task<Result<StoredRecording>> StartRecording(RecordingContext& context, MeetingQ
       if (!repeated) co_return repeated.GetError();
       if (*repeated && !(*repeated)->record.stop_time) co_return **repeated;
       if (*repeated) continue;
-    } else if (merge == CallMerge::kPending) {
-      co_return CreateUnmergedCallError(call_id);
     } else if (end_time) {
       const Status status = CheckForLaterStop(request, *initial_stops, {active->stop_markers, *end_time},
                                               context.scheduler.GetWallTime());

@@ -48,12 +48,6 @@ Task<Status> DeleteExpiredRecording(RecordingContext& context, RecordingId recor
   co_return kOk;
 }
 
-// Release 0.2.0 stores a waiting recording on no disk.
-bool LacksStorageNodes(const RecordingContext& context, const StoredRecording& stored) {
-  return !stored.record.stop_time && stored.record.storage_nodes.empty() && !IsArchivePage(stored.id) &&
-         !stored.record.PredatesGeneration(context.GetClusterGeneration());
-}
-
 // A page in use has no stop time, so its record stays in the metadata store.
 bool IsDueForArchive(const StoredRecording& stored, WallTime now) {
   const RecordingRecord& record = stored.record;
@@ -106,13 +100,6 @@ Task<Status> SweepRange(RecordingContext& context, UploadScheduler* uploads, Cat
     if (stored.record.GetState() == RecordingState::kStopping &&
         now - *stored.record.stop_time >= kMaxStopDuration)
       context.messenger.Send(context.GetSelfId(), CheckRecordingMessage{stored.id});
-    if (LacksStorageNodes(context, stored)) {
-      // The catalog assigns the nodes, and sends them the record.
-      const RecordingCatalog::Mutation rewrite = [](RecordingRecord&) {
-        return RecordingCatalog::Change::kWrite;
-      };
-      std::ignore = co_await context.catalog.UpdateRecording(stored.id, rewrite);
-    }
     const std::optional<WallTime>& deletion_time = stored.record.deletion_time;
     if (deletion_time && stored.record.upload) uploaded_tombstones.push_back(stored);
     bool is_removable = deletion_time && !stored.record.upload && now - *deletion_time >= kMinTombstoneAge;

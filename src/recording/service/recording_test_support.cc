@@ -128,8 +128,28 @@ void RecordingCluster::RestoreBackup(const std::vector<MetadataEntry>& backup) {
   for (const auto& [key, value] : values)
     RequireValue(world_.GetMetadataService().ApplyTransaction({.writes = {{key, value}}}));
   for (size_t index = 0; index < GetNodeCount(); ++index) RevokeNode(index);
-  cluster_.RaiseGeneration();
+  cluster_.RaiseGeneration(RestoreRecord{GetNode(0).host.GetWallTime()});
   for (const size_t index : running_nodes) RestartNode(index);
+}
+
+RebuildProgress RecordingCluster::RequestCompletion(const std::set<NodeId>& lost_nodes) {
+  RebuildRequest request{.lost_nodes = lost_nodes};
+  for (size_t index = 0; index < GetNodeCount(); ++index)
+    request.nodes.insert(GetNode(index).record.identity.id);
+  size_t index = 0;
+  while (!IsRunning(index)) ++index;
+  return RequireValue(CallService<RebuildProgress>(index, &RecordingService::CompleteCatalog, request));
+}
+
+void RecordingCluster::CompleteCatalog() {
+  std::set<NodeId> lost_nodes;
+  for (size_t index = 0; index < GetNodeCount(); ++index) {
+    if (!IsRunning(index)) lost_nodes.insert(GetNode(index).record.identity.id);
+  }
+  for (int attempt_count = 0; !RequestCompletion(lost_nodes).IsComplete(); ++attempt_count) {
+    ASSERT_LT(attempt_count, 600);
+    world_.RunFor(100ms);
+  }
 }
 
 void RecordingCluster::MarkDecommissioning(size_t index) {

@@ -66,6 +66,10 @@ class RecordingCluster {
   // Kills all nodes, replaces the metadata with `backup`, raises the generation and restarts the nodes that
   // were running.
   void RestoreBackup(const std::vector<MetadataEntry>& backup);
+  // One request of the operator, who names all nodes.
+  RebuildProgress RequestCompletion(const std::set<NodeId>& lost_nodes = {});
+  // Repeats that request until it succeeds, and declares the nodes lost that are not running.
+  void CompleteCatalog();
   // Marks the node as being decommissioned in the views of the running nodes.
   void MarkDecommissioning(size_t index);
   void StepWallClocks(TimeDelta step);

@@ -1,12 +1,11 @@
 #include "cluster/membership/known_node.h"
-#include "cluster/membership/restore_time.h"
 #include "recording/service/recording_test_support.h"
 #include "recording/store/ledger_files.h"
-#include "testing/known_issue.h"
 
 namespace ronde {
 namespace {
 
+using testing::ElementsAre;
 using testing::IsEmpty;
 
 class RestoreTest : public testing::Test {
@@ -23,11 +22,18 @@ class RestoreTest : public testing::Test {
   Result<RecordingTimeline> GetTimeline(const RecordingId& id) {
     return CallService<RecordingTimeline>(&RecordingService::GetRecording, id);
   }
-  // What the call's controller reads before it records.
-  Result<ActiveRecord> ReadActiveRecord() {
-    const Task<Result<ActiveRecord>> read = cluster.GetService(FindRunningNode()).ReadActiveRecord("call");
-    world.RunFor(3s);
-    return read.operator co_await().await_resume();
+  Result<RecordingPage> ListRecordings() {
+    return CallService<RecordingPage>(&RecordingService::ListRecordings, RecordingQuery());
+  }
+  void RestoreAndComplete() {
+    cluster.RestoreBackup(backup);
+    cluster.CompleteCatalog();
+  }
+  void ExpectStoppedByRestore(const RecordingId& id) {
+    const Result<RecordingTimeline> timeline = GetTimeline(id);
+    ASSERT_TRUE(timeline) << timeline.GetError().message;
+    EXPECT_NE(timeline->summary.state, RecordingState::kRecording);
+    EXPECT_EQ(timeline->summary.stop_reason, StopReason::kCatalogRestored);
   }
   void RecordVideo(const RecordingId& id) {
     cluster.StartEncoder(FindRunningNode(), id);
@@ -89,6 +95,227 @@ class RestoreTest : public testing::Test {
   std::vector<MetadataEntry> backup = cluster.SaveBackup();
 };
 
+TEST_F(RestoreTest, RequestsAreUnavailableUntilTheCatalogIsCompleted) {
+  const RecordingId deleted_id = CreateStoppedRecording().summary.id;
+  backup = cluster.SaveBackup();
+  DeleteRecording(deleted_id);
+  const RecordingTimeline kept = CreateStoppedRecording();
+  const RecordingId unknown_id = CreateRecordingId("unknown", {}, 1);
+  cluster.RestoreBackup(backup);
+  const auto expect_unavailable = [](const auto& result) {
+    ASSERT_FALSE(result);
+    EXPECT_EQ(result.GetError().code, ErrorCode::kUnavailable);
+    EXPECT_THAT(result.GetError().message, testing::HasSubstr("ronde cluster restore"));
+  };
+  for (const TimeDelta delay : std::array<TimeDelta, 2>{0s, 15min}) {
+    world.RunFor(delay);
+    expect_unavailable(ListRecordings());
+    expect_unavailable(CallService<RecordingSummary>(&RecordingService::StartRecording, CallId("call")));
+    for (const RecordingId& id : {deleted_id, kept.summary.id, unknown_id}) {
+      expect_unavailable(GetTimeline(id));
+      expect_unavailable(CallService<Bytes>(&RecordingService::ReadSegment, id, uint64_t{0}));
+      expect_unavailable(CallService<RecordingSummary>(&RecordingService::StopRecording, id));
+      expect_unavailable(CallService<std::monostate>(&RecordingService::DeleteRecording, id));
+    }
+  }
+  ASSERT_TRUE(cluster.RequestCompletion().IsComplete());
+  for (size_t index = 0; index < cluster.GetNodeCount(); ++index) {
+    const auto page =
+        cluster.CallService<RecordingPage>(index, &RecordingService::ListRecordings, RecordingQuery());
+    EXPECT_TRUE(page->is_complete);
+    EXPECT_THAT(page->recordings, ElementsAre(testing::Field(&RecordingSummary::id, kept.summary.id)));
+  }
+  ExpectRecordingKept(kept);
+  ExpectDeleted(deleted_id);
+  ExpectDeleted(unknown_id);
+}
+
+TEST_F(RestoreTest, WaitsForAbsentNodesThatTheBackupLacksAndDeletesNothing) {
+  const RecordingId id = cluster.StartRecording(0);
+  RecordVideo(id);
+  backup = cluster.SaveBackup();
+  const size_t stale_node = ListUsedNodes().front();
+  cluster.KillNode(stale_node);
+  world.RunFor(60s);
+  cluster.StopRecording(FindRunningNode(), id);
+  world.RunFor(1s);
+  const RecordingTimeline expected = *GetTimeline(id);
+  std::set<NodeId> late_nodes;
+  for (const size_t index : ListUsedNodes()) {
+    if (index == stale_node) continue;
+    late_nodes.insert(static_cast<NodeId>(index));
+    cluster.KillNode(index);
+  }
+  const auto stale_files = cluster.ReadLedgerFiles(stale_node);
+  cluster.RestoreBackup(backup);
+  cluster.RestartNode(stale_node);
+  world.RunFor(15min);
+  EXPECT_EQ(cluster.RequestCompletion().absent_nodes, late_nodes);
+  EXPECT_FALSE(ListRecordings());
+  EXPECT_EQ(cluster.ReadLedgerFiles(stale_node), stale_files);
+  for (const NodeId node_id : late_nodes) cluster.RestartNode(ToInteger(node_id));
+  cluster.CompleteCatalog();
+  EXPECT_EQ(GetTimeline(id)->summary.stop_time, expected.summary.stop_time);
+  EXPECT_EQ(GetTimeline(id)->summary.stop_reason, StopReason::kRequested);
+  world.RunFor(10s);
+  ExpectRecordingKept(expected);
+}
+
+TEST_F(RestoreTest, WaitsForNodeOfTheBackupThatTheOperatorOmits) {
+  const MetadataWrite write = MakeKnownNodeWrite({{.identity = {NodeId{70}}}});
+  backup.push_back({write.key, *write.value});
+  cluster.RestoreBackup(backup);
+  world.RunFor(5s);
+  EXPECT_THAT(cluster.RequestCompletion().absent_nodes, ElementsAre(NodeId{70}));
+  EXPECT_TRUE(cluster.RequestCompletion({NodeId{70}}).IsComplete());
+}
+
+TEST_F(RestoreTest, WaitsForUnreadableAndStalledDisks) {
+  const RecordingTimeline expected = CreateStoppedRecording();
+  const std::vector<size_t> replicas = ListUsedNodes();
+  cluster.GetDisk(replicas[0]).SetUnreadable(true);
+  cluster.GetDisk(replicas[1]).SetLatency(24h);
+  cluster.RestoreBackup(backup);
+  world.RunFor(60s);
+  const std::set failed_nodes = {static_cast<NodeId>(replicas[0]), static_cast<NodeId>(replicas[1])};
+  EXPECT_EQ(cluster.RequestCompletion().merging_nodes, failed_nodes);
+  EXPECT_TRUE(cluster.RequestCompletion(failed_nodes).IsComplete());
+  ExpectSegmentsKept(expected.segments, *GetTimeline(expected.summary.id));
+}
+
+TEST_F(RestoreTest, CompletionSurvivesRestartsButNotAnotherRestore) {
+  EXPECT_EQ(
+      CallService<RebuildProgress>(&RecordingService::CompleteCatalog, RebuildRequest()).GetError().code,
+      ErrorCode::kConflict);
+  RestoreAndComplete();
+  const RecordingId id = cluster.StartRecording(0);
+  cluster.RestartNode(0);
+  EXPECT_TRUE(cluster.RequestCompletion().IsComplete());
+  EXPECT_EQ(GetTimeline(id)->summary.state, RecordingState::kRecording);
+  cluster.RestoreBackup(cluster.SaveBackup());
+  EXPECT_FALSE(ListRecordings());
+}
+
+TEST_F(RestoreTest, StopsActiveRecordingsAndKeepsTheirSavedSegments) {
+  std::vector<RecordingId> ids = {cluster.StartRecording(0, "in-backup")};
+  const RecordingId waiting_id = cluster.StartRecording(0, "waiting");
+  backup = cluster.SaveBackup();
+  ids.push_back(cluster.StartRecording(0, "later"));
+  for (const RecordingId& id : ids) cluster.StartEncoder(1, id);
+  world.RunFor(7s);
+  const std::array expected_timelines = {*GetTimeline(ids[0]), *GetTimeline(ids[1])};
+  RestoreAndComplete();
+  for (const RecordingTimeline& expected : expected_timelines) {
+    const RecordingId& id = expected.summary.id;
+    ExpectStoppedByRestore(id);
+    ExpectRecordingKept(expected);
+    const RecordingTimeline timeline = *GetTimeline(id);
+    EXPECT_THAT(GetGapReasons(timeline), ElementsAre(GapReason::kWriterFailed));
+    cluster.StartEncoder(1, id);
+    world.RunFor(5s);
+    EXPECT_EQ(GetTimeline(id)->segments.size(), timeline.segments.size());
+    EXPECT_NE(cluster.StartRecording(0, *ParseCallId(id)), id);
+  }
+  ExpectStoppedByRestore(waiting_id);
+  EXPECT_THAT(GetTimeline(waiting_id)->gaps, IsEmpty());
+}
+
+TEST_F(RestoreTest, StopsRecordingWhoseNodesAreAllDeclaredLost) {
+  const RecordingId id = cluster.StartRecording(0);
+  backup = cluster.SaveBackup();
+  RecordVideo(id);
+  cluster.StopRecording(0, id);
+  const RecordingTimeline expected = *GetTimeline(id);
+  world.RunFor(1s);
+  const std::vector<size_t> replicas = ListUsedNodes();
+  for (const size_t index : replicas) cluster.KillNode(index);
+  RestoreAndComplete();
+  ExpectStoppedByRestore(id);
+  for (const size_t index : replicas) cluster.RestartNode(index);
+  world.RunFor(10s);
+  ExpectRecordingKept(expected);
+  EXPECT_EQ(GetTimeline(id)->summary.stop_time, expected.summary.stop_time);
+}
+
+TEST_F(RestoreTest, FirstListingHasEachOfManyRecordings) {
+  constexpr int kRecordingCount = 900;
+  for (int index = 0; index < kRecordingCount; ++index) {
+    if (index == kRecordingCount / 2) backup = cluster.SaveBackup();
+    cluster.StartRecording(0, "daily-" + std::to_string(index));
+  }
+  world.RunFor(1s);
+  RestoreAndComplete();
+  const auto page =
+      CallService<RecordingPage>(&RecordingService::ListRecordings, RecordingQuery{.limit = 1000});
+  EXPECT_EQ(std::ranges::count(page->recordings, RecordingState::kStopped, &RecordingSummary::state),
+            kRecordingCount);
+}
+
+TEST_F(RestoreTest, FirstTimelineHasLedgerOfWhichOnlyFilesRemain) {
+  const RecordingId id = cluster.StartRecording(0);
+  backup = cluster.SaveBackup();
+  RecordVideo(id);
+  const RecordingTimeline expected = *GetTimeline(id);
+  for (const size_t index : ListUsedNodes())
+    cluster.GetDisk(index).RestoreSnapshot(cluster.ReadLedgerFiles(index));
+  RestoreAndComplete();
+  ExpectRecordingKept(expected);
+}
+
+TEST_F(RestoreTest, SavedLedgerReplacesMarkerWithItsNumber) {
+  const RecordingId id = cluster.StartRecording(0);
+  backup = cluster.SaveBackup();
+  RecordVideo(id);
+  const RecordingTimeline expected = *GetTimeline(id);
+  cluster.RestoreBackup(backup);
+  const WallTime now = cluster.GetNode(0).host.GetWallTime();
+  cluster.EditRecord(id, [&](RecordingRecord& record) { record.MarkMissingEncoder(now, now); });
+  world.RunFor(10s);
+  cluster.CompleteCatalog();
+  ExpectRecordingKept(expected);
+}
+
+// The parameter says whether the record is in a page of the archive, which moves too.
+class MovedSegmentsTest : public RestoreTest, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(Archival, MovedSegmentsTest, testing::Bool());
+
+TEST_P(MovedSegmentsTest, FirstTimelineHasSegmentsThatMovedAfterTheBackup) {
+  const RecordingTimeline expected = CreateStoppedRecording();
+  std::vector<NodeId> replicas = expected.summary.replicas;
+  if (GetParam()) {
+    for (int index = 0; index < 16; ++index) cluster.StopRecording(0, cluster.StartRecording(0, "other"));
+    cluster.StepWallClocks(25h);
+    world.RunFor(15s);
+    const std::vector<MetadataEntry> entries = world.GetMetadataService().ReadRange({"recordings/", true});
+    ASSERT_EQ(entries.size(), 1);
+    replicas = DecodeEntry(entries[0])->record.ledgers.at(0).fragments.at(0).nodes;
+  }
+  backup = cluster.SaveBackup();
+  DecommissionNodes({ToInteger(replicas[0]), ToInteger(replicas[1]), ToInteger(replicas[2])});
+  for (const NodeId node_id : replicas) cluster.RestartNode(ToInteger(node_id));
+  RestoreAndComplete();
+  ExpectSegmentsKept(expected.segments, *GetTimeline(expected.summary.id));
+  world.RunFor(15s);
+  ExpectRecordingKept(expected);
+  EXPECT_EQ(GetTimeline(expected.summary.id)->summary.replicas.size(), kReplicaCount);
+}
+
+TEST_F(RestoreTest, DecommissionWaitsForTheCatalogAndFailsIfTheDiskWasNotListed) {
+  CreateStoppedRecording();
+  const size_t index = ListUsedNodes().front();
+  cluster.GetDisk(index).SetUnreadable(true);
+  cluster.RestoreBackup(backup);
+  cluster.MarkDecommissioning(index);
+  std::optional<Status> status;
+  cluster.GetService(index).EvacuateSegments([&](const Status& result) { status = result; });
+  world.RunFor(60s);
+  EXPECT_FALSE(status);
+  ASSERT_TRUE(cluster.RequestCompletion({static_cast<NodeId>(index)}).IsComplete());
+  ASSERT_TRUE(world.RunUntil([&] { return status.has_value(); }, 300s));
+  ASSERT_FALSE(*status);
+  EXPECT_THAT(status->GetError().message, testing::HasSubstr("cannot be listed"));
+}
+
 TEST_F(RestoreTest, LateNodesKeepRecordingThatIsOlderThanAnExpiredTombstone) {
   const RecordingTimeline kept = CreateStoppedRecording();
   const std::vector<size_t> replicas = ListUsedNodes();
@@ -96,7 +323,7 @@ TEST_F(RestoreTest, LateNodesKeepRecordingThatIsOlderThanAnExpiredTombstone) {
   const RecordingId deleted_id = CreateStoppedRecording().summary.id;
   DeleteRecording(deleted_id);
   cluster.StepWallClocks(8 * 24h);
-  cluster.RestoreBackup(backup);
+  RestoreAndComplete();
   world.RunFor(30s);
   ASSERT_EQ(cluster.GetCounter("recording_tombstones_removed"), 1);
   for (const size_t index : replicas) cluster.RestartNode(index);
@@ -105,138 +332,11 @@ TEST_F(RestoreTest, LateNodesKeepRecordingThatIsOlderThanAnExpiredTombstone) {
   ExpectDeleted(deleted_id);
 }
 
-class RestoredListingTest : public RestoreTest {
- protected:
-  RecordingPage ListRecordings() {
-    return *CallService<RecordingPage>(&RecordingService::ListRecordings, RecordingQuery());
-  }
-  RecordingPage WaitForCompleteListing() {
-    RecordingPage page = ListRecordings();
-    for (int attempt_count = 0; !page.is_complete && attempt_count < 600; ++attempt_count) {
-      world.RunFor(100ms);
-      page = ListRecordings();
-    }
-    EXPECT_TRUE(page.is_complete);
-    return page;
-  }
-};
-
-TEST_F(RestoredListingTest, IsIncompleteUntilLaterStartsAndDeletionsAreMerged) {
-  const RecordingId deleted_id = CreateStoppedRecording().summary.id;
-  backup = cluster.SaveBackup();
-  DeleteRecording(deleted_id);
-  const RecordingId kept_id = CreateStoppedRecording().summary.id;
-  cluster.RestoreBackup(backup);
-  EXPECT_THAT(WaitForCompleteListing().recordings,
-              testing::ElementsAre(testing::Field(&RecordingSummary::id, kept_id)));
-}
-
-TEST_F(RestoredListingTest, IsIncompleteUntilLateNodesHaveMergedTheirDisks) {
-  CreateStoppedRecording();
-  const std::vector<size_t> replicas = ListUsedNodes();
-  for (const size_t index : replicas) {
-    const MetadataWrite write = MakeKnownNodeWrite({cluster.GetNode(index).record});
-    backup.push_back({write.key, *write.value});
-    cluster.KillNode(index);
-  }
-  cluster.RestoreBackup(backup);
-  world.RunFor(60s);
-  EXPECT_FALSE(ListRecordings().is_complete);
-  cluster.RestartNode(replicas.front());
-  EXPECT_THAT(WaitForCompleteListing().recordings, testing::SizeIs(1));
-}
-
-TEST_F(RestoredListingTest, IsCompleteOnNodeThatRestartsLongAfterTheRestore) {
-  CreateStoppedRecording();
-  backup.push_back({GetRestoreTimeKey(1), RestoreFormat::Encode({cluster.GetNode(0).host.GetWallTime()})});
-  cluster.RestoreBackup(backup);
-  world.RunFor(10min);
-  cluster.RestartNode(0);
-  EXPECT_TRUE(ListRecordings().is_complete);
-}
-
-// Release 0.2.0 stores no restore time.
-TEST_F(RestoredListingTest, IsCompleteOnNodeThatIsUpgradedLongAfterTheRestore) {
-  CreateStoppedRecording();
-  cluster.RestoreBackup(backup);
-  world.RunFor(10min);
-  ASSERT_THAT(world.GetMetadataService().ReadRange({GetRestoreTimeKey(1)}), IsEmpty());
-  cluster.RestartNode(0);
-  ExpectKnownIssue("FIX-121", ListRecordings().is_complete);
-}
-
-TEST_F(RestoreTest, ContinuesRecordingThatWaitedAtTheBackupInNewLedger) {
-  const RecordingId id = cluster.StartRecording(0);
-  backup = cluster.SaveBackup();
-  RecordVideo(id);
-  const RecordingTimeline expected = *GetTimeline(id);
-  cluster.RestoreBackup(backup);
-  cluster.StartEncoder(0, id);
-  world.RunFor(100ms);
-  ASSERT_TRUE(ReadActiveRecord()->recording);
-  world.RunFor(5s);
-  cluster.StopRecording(0, id);
-  ExpectRecordingKept(expected);
-  EXPECT_GE(GetTimeline(id)->segments.back().index, kMaxLedgerSegments);
-}
-
-TEST_F(RestoreTest, ReturnsNewestRecordingBeforeMostOlderOnes) {
-  std::vector<RecordingId> older_ids(3000);
-  for (size_t index = 0; index < older_ids.size(); ++index)
-    older_ids[index] = cluster.StartRecording(0, "daily-" + std::to_string(index));
-  world.RunFor(1s);
-  const RecordingId newest_id = cluster.StartRecording(0, "weekly");
-  world.RunFor(1s);
-  cluster.RestoreBackup(backup);
-  const auto is_in_catalog = [&](const RecordingId& id) {
-    return !world.GetMetadataService().ReadRange({GetRecordKey(id)}).empty();
-  };
-  ASSERT_TRUE(world.RunUntil([&] { return is_in_catalog(newest_id); }, 60s));
-  EXPECT_LT(std::ranges::count_if(older_ids, is_in_catalog), std::ssize(older_ids) / 2);
-}
-
-TEST_F(RestoreTest, ReturnsDeletionOfOldestRecordingBeforeMostNewerOnes) {
-  const RecordingId deleted_id = CreateStoppedRecording().summary.id;
-  backup = cluster.SaveBackup();
-  DeleteRecording(deleted_id);
-  constexpr int kNewerCount = 3000;
-  for (int index = 0; index < kNewerCount; ++index)
-    cluster.StartRecording(0, "daily-" + std::to_string(index));
-  world.RunFor(1s);
-  cluster.RestoreBackup(backup);
-  const auto is_deleted = [&] {
-    return DecodeEntry(world.GetMetadataService().ReadRange({GetRecordKey(deleted_id)}).at(0))
-        ->record.deletion_time.has_value();
-  };
-  ASSERT_TRUE(world.RunUntil(is_deleted, 60s));
-  EXPECT_LT(world.GetMetadataService().ReadRange({"recordings/daily-", true}).size(), kNewerCount / 2);
-}
-
-TEST_F(RestoreTest, ReservesLedgerOfWhichOnlyFilesRemain) {
-  const RecordingId id = cluster.StartRecording(0);
-  // As release 0.2.0 stored a recording without segments.
-  cluster.EditRecord(id, [](RecordingRecord& record) { record.storage_nodes.clear(); });
-  backup = cluster.SaveBackup();
-  RecordVideo(id);
-  const RecordingTimeline expected = *GetTimeline(id);
-  for (const size_t index : ListUsedNodes())
-    cluster.GetDisk(index).RestoreSnapshot(cluster.ReadLedgerFiles(index));
-  cluster.RestoreBackup(backup);
-  cluster.StartEncoder(0, id);
-  world.RunFor(20s);
-  ASSERT_TRUE(ReadActiveRecord()->recording);
-  world.RunFor(5s);
-  cluster.StopRecording(0, id);
-  ExpectRecordingKept(expected);
-}
-
 TEST_F(RestoreTest, KeepsDeletionOfRecordingWithoutSegments) {
   const RecordingId id = cluster.StartRecording(0);
   backup = cluster.SaveBackup();
   DeleteRecording(id);
-  cluster.RestoreBackup(backup);
-  world.RunFor(100ms);
-  EXPECT_FALSE(ReadActiveRecord()->recording);
+  RestoreAndComplete();
   ExpectDeleted(id);
 }
 
@@ -246,79 +346,13 @@ TEST_F(RestoreTest, KeepsStartOfRecordingWithoutSegmentsWhenTwoDisksAreLost) {
   const std::vector<size_t> holders = ListUsedNodes();
   ASSERT_EQ(holders.size(), 3);
   for (const size_t index : {holders[0], holders[1]}) cluster.KillNode(index);
-  cluster.RestoreBackup(backup);
-  world.RunFor(20s);
-  EXPECT_EQ(ReadActiveRecord()->recording.value().id, id);
-}
-
-TEST_F(RestoreTest, DoesNotTrustOneStaleCopy) {
-  const RecordingId id = cluster.StartRecording(0);
-  RecordVideo(id);
-  backup = cluster.SaveBackup();
-  const size_t stale_node = ListUsedNodes().front();
-  cluster.KillNode(stale_node);
-  cluster.StopRecording(FindRunningNode(), id);
-  world.RunFor(1s);
-  std::vector<size_t> late_nodes = ListUsedNodes();
-  std::erase(late_nodes, stale_node);
-  for (const size_t index : late_nodes) cluster.KillNode(index);
-  cluster.RestoreBackup(backup);
-  cluster.RestartNode(stale_node);
-  world.RunFor(100ms);
-  EXPECT_FALSE(ReadActiveRecord());
-  for (const size_t index : late_nodes) cluster.RestartNode(index);
-  world.RunFor(100ms);
-  EXPECT_FALSE(ReadActiveRecord()->recording);
-}
-
-TEST_F(RestoreTest, RepairFromOneStaleReplicaDoesNotConfirmItsRecord) {
-  const RecordingId id = cluster.StartRecording(0);
-  RecordVideo(id);
-  const size_t stale_node = ListUsedNodes().back();
-  cluster.KillNode(stale_node);
-  world.RunFor(60s);
-  backup = cluster.SaveBackup();
-  cluster.StopRecording(FindRunningNode(), id);
-  world.RunFor(1s);
-  std::vector<size_t> late_nodes = ListUsedNodes();
-  std::erase(late_nodes, stale_node);
-  for (const size_t index : late_nodes) cluster.KillNode(index);
-  cluster.RestoreBackup(backup);
-  cluster.RestartNode(stale_node);
-  world.RunFor(90s);
-  ASSERT_GT(cluster.GetCounter("recording_copies_repaired"), 0);
-  EXPECT_FALSE(ReadActiveRecord());
-  for (const size_t index : late_nodes) cluster.RestartNode(index);
-  world.RunFor(5s);
-  EXPECT_FALSE(ReadActiveRecord()->recording);
-}
-
-TEST_F(RestoreTest, ReportsAndThenStopsRecordingWhoseNodesAllStayAway) {
-  const RecordingId id = cluster.StartRecording(0);
-  backup = cluster.SaveBackup();
-  RecordVideo(id);
-  cluster.StopRecording(0, id);
-  const RecordingTimeline expected = *GetTimeline(id);
-  world.RunFor(1s);
-  const std::vector<size_t> replicas = ListUsedNodes();
-  for (const size_t index : replicas) cluster.KillNode(index);
-  cluster.RestoreBackup(backup);
-  for (int attempt = 0; attempt < 2; ++attempt) {
-    world.RunFor(30s);
-    EXPECT_FALSE(ReadActiveRecord());
-  }
-  EXPECT_EQ(GetTimeline(id)->summary.health, RecordingHealth::kNotSaving);
-  world.RunFor(10min);
-  EXPECT_FALSE(ReadActiveRecord()->recording);
-  for (const size_t index : replicas) cluster.RestartNode(index);
-  world.RunFor(10s);
-  ExpectRecordingKept(expected);
-  EXPECT_EQ(GetTimeline(id)->summary.stop_time, expected.summary.stop_time);
+  RestoreAndComplete();
+  ExpectStoppedByRestore(id);
 }
 
 TEST_F(RestoreTest, DecommissionCopiesRecordingThatTheBackupLacks) {
   const RecordingTimeline expected = CreateStoppedRecording();
-  cluster.RestoreBackup(backup);
+  RestoreAndComplete();
   DecommissionNodes(ListUsedNodes());
   ExpectRecordingKept(expected);
 }
@@ -329,7 +363,7 @@ TEST_F(RestoreTest, DecommissionCopiesLedgerThatTheBackupLacks) {
   RecordVideo(id);
   cluster.StopRecording(0, id);
   const RecordingTimeline expected = *GetTimeline(id);
-  cluster.RestoreBackup(backup);
+  RestoreAndComplete();
   DecommissionNodes(ListUsedNodes());
   ExpectRecordingKept(expected);
 }
@@ -339,7 +373,7 @@ TEST_F(RestoreTest, KeepsDeletionWhoseReplicasWereDecommissioned) {
   backup = cluster.SaveBackup();
   DeleteRecording(id);
   DecommissionNodes(ListUsedNodes());
-  cluster.RestoreBackup(backup);
+  RestoreAndComplete();
   world.RunFor(10s);
   ExpectDeleted(id);
 }
@@ -348,11 +382,8 @@ TEST_F(RestoreTest, KeepsStartWhoseHoldersWereDecommissioned) {
   const RecordingId id = cluster.StartRecording(0);
   world.RunFor(1s);
   DecommissionNodes(ListUsedNodes());
-  cluster.RestoreBackup(backup);
-  world.RunFor(30s);
-  const Result<ActiveRecord> active = ReadActiveRecord();
-  ASSERT_TRUE(active) << active.GetError().message;
-  EXPECT_EQ(active->recording.value().id, id);
+  RestoreAndComplete();
+  ExpectStoppedByRestore(id);
 }
 
 TEST_F(RestoreTest, DecommissionOfUnreadableDiskCopiesFromOtherReplicas) {
@@ -362,44 +393,6 @@ TEST_F(RestoreTest, DecommissionOfUnreadableDiskCopiesFromOtherReplicas) {
   cluster.RestartNode(index);
   DecommissionNodes({index});
   ExpectRecordingKept(expected);
-}
-
-TEST_F(RestoreTest, DecommissionFailsIfDiskWasNotListedSinceTheRestore) {
-  CreateStoppedRecording();
-  const size_t index = ListUsedNodes().front();
-  cluster.GetDisk(index).SetUnreadable(true);
-  cluster.RestoreBackup(backup);
-  cluster.MarkDecommissioning(index);
-  const Status status = cluster.CallService<std::monostate>(index, &RecordingService::EvacuateSegments);
-  ASSERT_FALSE(status);
-  EXPECT_THAT(status.GetError().message, testing::HasSubstr("cannot be listed"));
-}
-
-TEST_F(RestoreTest, ContinuesWithinSecondsWithoutOneNode) {
-  const RecordingId id = cluster.StartRecording(0);
-  RecordVideo(id);
-  cluster.KillNode(ListUsedNodes().back());
-  backup = cluster.SaveBackup();
-  cluster.RestoreBackup(backup);
-  world.RunFor(3s);
-  EXPECT_TRUE(ReadActiveRecord());
-}
-
-TEST_F(RestoreTest, KeepsCancellationOfPendingStop) {
-  const RecordingId id = cluster.StartRecording(0);
-  const auto set_pending_stop = [&](std::optional<PendingStop> pending_stop) {
-    const auto update = cluster.GetService(0).UpdateRecord(id, [=](RecordingRecord& record) {
-      record.pending_stop = pending_stop;
-      return RecordingCatalog::Change::kWrite;
-    });
-    world.RunFor(1s);
-  };
-  set_pending_stop(PendingStop());
-  backup = cluster.SaveBackup();
-  set_pending_stop(std::nullopt);
-  cluster.RestoreBackup(backup);
-  world.RunFor(100ms);
-  EXPECT_FALSE(ReadActiveRecord()->recording.value().record.pending_stop);
 }
 
 TEST_F(RestoreTest, DiskImageOfAnyAgeDoesNotReturnDeletedRecording) {
@@ -417,122 +410,12 @@ TEST_F(RestoreTest, DiskImageOfAnyAgeDoesNotReturnDeletedRecording) {
   EXPECT_EQ(cluster.GetDisk(index).TakeSnapshot(), image);
 }
 
-TEST_F(RestoreTest, UpdateSeesLedgersThatTheBackupLacks) {
-  const RecordingId id = cluster.StartRecording(0);
-  backup = cluster.SaveBackup();
-  RecordVideo(id);
-  cluster.RestoreBackup(backup);
-  std::set<size_t> ledger_counts;
-  const auto update = cluster.GetService(0).UpdateRecord(id, [&](RecordingRecord& record) {
-    ledger_counts.insert(record.ledgers.size());
-    return RecordingCatalog::Change::kNone;
-  });
-  world.RunFor(1s);
-  EXPECT_FALSE(ledger_counts.contains(0));
-}
-
-TEST_F(RestoreTest, SavedLedgerReplacesMarkerWithItsNumber) {
-  const RecordingId id = cluster.StartRecording(0);
-  backup = cluster.SaveBackup();
-  RecordVideo(id);
-  const RecordingTimeline expected = *GetTimeline(id);
-  cluster.RestoreBackup(backup);
-  const WallTime now = cluster.GetNode(0).host.GetWallTime();
-  cluster.EditRecord(id, [&](RecordingRecord& record) { record.MarkMissingEncoder(now, now); });
-  world.RunFor(10s);
-  cluster.StopRecording(0, id);
-  ExpectRecordingKept(expected);
-  EXPECT_THAT(GetGapReasons(*GetTimeline(id)), testing::ElementsAre(GapReason::kNoEncoder));
-}
-
-TEST_F(RestoreTest, RequestsAreUnavailableUntilLostRecordingHasReturned) {
-  const RecordingId id = CreateStoppedRecording().summary.id;
-  cluster.RestoreBackup(backup);
-  const auto expect_no_final_error = [](const auto& result) {
-    EXPECT_TRUE(result || result.GetError().code == ErrorCode::kUnavailable);
-  };
-  expect_no_final_error(GetTimeline(id));
-  expect_no_final_error(CallService<RecordingSummary>(&RecordingService::StopRecording, id));
-  expect_no_final_error(CallService<std::monostate>(&RecordingService::DeleteRecording, id));
-  world.RunFor(20s);
-  EXPECT_TRUE(CallService<std::monostate>(&RecordingService::DeleteRecording, id));
-  ExpectDeleted(CreateRecordingId("unknown", {}, 1));
-}
-
-TEST_F(RestoreTest, StopByCallStopsRecordingThatTheBackupLacks) {
-  const RecordingId earlier_id = cluster.StartRecording(0);
-  backup = cluster.SaveBackup();
-  cluster.StopRecording(0, earlier_id);
-  RecordVideo(cluster.StartRecording(0));
-  cluster.RestoreBackup(backup);
-  world.RunFor(100ms);
-  cluster.GetService(0).StopCallRecording({"call"}, [](const Status& status) { EXPECT_TRUE(status); });
-  world.RunFor(20s);
-  EXPECT_FALSE(ReadActiveRecord()->recording);
-}
-
-TEST_F(RestoreTest, StopByCallIsUnavailableWhileAllHoldersAreAbsent) {
-  RecordVideo(cluster.StartRecording(0));
-  for (const size_t index : ListUsedNodes()) {
-    const MetadataWrite write = MakeKnownNodeWrite({cluster.GetNode(index).record});
-    backup.push_back({write.key, *write.value});
-    cluster.KillNode(index);
-  }
-  cluster.RestoreBackup(backup);
-  world.RunFor(60s);
-  Status status = kOk;
-  cluster.GetService(FindRunningNode()).StopCallRecording({"call"}, [&](const Status& result) {
-    status = result;
-  });
-  world.RunFor(5s);
-  EXPECT_FALSE(status);
-  cluster.StartRecording(FindRunningNode(), "other");
-}
-
-TEST_F(RestoreTest, RepeatedStartReturnsRecordingThatTheBackupLacks) {
-  const RecordingId id = cluster.StartRecording(0);
-  RecordVideo(id);
-  cluster.RestoreBackup(backup);
-  world.RunFor(100ms);
-  EXPECT_EQ(cluster.StartRecording(0), id);
-}
-
-TEST_F(RestoreTest, ControllerReadsRecordingThatTheBackupLacks) {
-  RecordVideo(cluster.StartRecording(0));
-  cluster.RestoreBackup(backup);
-  world.RunFor(100ms);
-  EXPECT_TRUE(ReadActiveRecord()->recording);
-}
-
 TEST_F(RestoreTest, FirstReadSeesDeletionOfRecordingThatHadStoppedAtTheBackup) {
   const RecordingId id = CreateStoppedRecording().summary.id;
   backup = cluster.SaveBackup();
   DeleteRecording(id);
-  cluster.RestoreBackup(backup);
+  RestoreAndComplete();
   EXPECT_FALSE(CallService<std::monostate>(&RecordingService::CheckExistence, id));
-}
-
-TEST_F(RestoreTest, RequestsByCallWaitForAbsentHoldersThatTheBackupLacks) {
-  const RecordingId id = cluster.StartRecording(0);
-  RecordVideo(id);
-  for (const size_t index : ListUsedNodes()) cluster.KillNode(index);
-  cluster.RestoreBackup(backup);
-  world.RunFor(1s);
-  ExpectKnownIssue("OP-52", !ReadActiveRecord());
-}
-
-TEST_F(RestoreTest, SegmentsThatMovedAfterTheBackupAreNotReportedAsLost) {
-  const RecordingTimeline expected = CreateStoppedRecording();
-  backup = cluster.SaveBackup();
-  const std::vector<size_t> replicas = ListUsedNodes();
-  DecommissionNodes(replicas);
-  for (const size_t index : replicas) cluster.RestartNode(index);
-  cluster.RestoreBackup(backup);
-  world.RunFor(100ms);
-  if (const Result<RecordingTimeline> timeline = GetTimeline(expected.summary.id))
-    ExpectSegmentsKept(expected.segments, *timeline);
-  world.RunFor(10s);
-  ExpectRecordingKept(expected);
 }
 
 TEST_F(RestoreTest, FinishedLedgerReplacesRecoveryOfItsStateInTheBackup) {
@@ -541,7 +424,8 @@ TEST_F(RestoreTest, FinishedLedgerReplacesRecoveryOfItsStateInTheBackup) {
     record.ledgers.at(0).state = LedgerState::kRecovered;
     record.ledgers.at(0).end_time.reset();
   });
-  cluster.RestoreBackup(cluster.SaveBackup());
+  backup = cluster.SaveBackup();
+  RestoreAndComplete();
   world.RunFor(10s);
   EXPECT_THAT(GetGapReasons(*GetTimeline(id)), testing::Not(testing::Contains(GapReason::kWriterFailed)));
 }
@@ -551,8 +435,7 @@ TEST_F(RestoreTest, FirstTimelineHasLedgersThatTheBackupLacks) {
   backup = cluster.SaveBackup();
   RecordVideo(id);
   const RecordingTimeline expected = *GetTimeline(id);
-  cluster.RestoreBackup(backup);
-  world.RunFor(100ms);
+  RestoreAndComplete();
   ExpectRecordingKept(expected);
 }
 
@@ -569,22 +452,10 @@ TEST_F(RestoreTest, WaitForMeetingDoesNotBecomeGap) {
     cluster.StopRecording(0, id);
     world.RunFor(1s);
     const std::vector<GapReason> expected_reasons = GetGapReasons(*GetTimeline(id));
-    cluster.RestoreBackup(backup);
+    RestoreAndComplete();
     world.RunFor(10s);
     EXPECT_EQ(GetGapReasons(*GetTimeline(id)), expected_reasons);
   }
-}
-
-TEST_F(RestoreTest, KeepsWaitingRecordingOfRelease020) {
-  const WallTime now = cluster.GetNode(0).host.GetWallTime();
-  const RecordingId id = CreateRecordingId("call", now, 1);
-  ASSERT_TRUE(world.GetMetadataService().ApplyTransaction(
-      {.writes = {{GetRecordKey(id), EncodeRecord({.start_time = now, .armed_time = now})},
-                  {std::string(kActivePrefix) + "call", id}}}));
-  world.RunFor(12s);
-  cluster.RestoreBackup(backup);
-  world.RunFor(5s);
-  EXPECT_TRUE(ReadActiveRecord()->recording);
 }
 
 // The parameter says whether each node restarts with an empty disk.
@@ -599,16 +470,16 @@ class RecordCopyRepairTest : public RestoreTest, public testing::WithParamInterf
       world.RunFor(10s);
       EXPECT_GE(ListUsedNodes().size(), kReplicaCount);
     }
-    cluster.RestoreBackup(backup);
+    RestoreAndComplete();
     world.RunFor(30s);
   }
 };
 INSTANTIATE_TEST_SUITE_P(Restarts, RecordCopyRepairTest, testing::Bool());
 
 TEST_P(RecordCopyRepairTest, KeepsWaitingRecording) {
-  cluster.StartRecording(0);
+  const RecordingId id = cluster.StartRecording(0);
   WipeHoldersInSequence();
-  EXPECT_TRUE(ReadActiveRecord()->recording);
+  ExpectStoppedByRestore(id);
 }
 
 TEST_P(RecordCopyRepairTest, KeepsDeletion) {
@@ -661,6 +532,7 @@ TEST(UploadRestoreTest, KeepsEveryLedgerOfRecordingWhoseReplicasWereDropped) {
   cluster.GetWorld().RunFor(20s);
   const RecordingTimeline expected = cluster.GetTimeline(0, id);
   cluster.RestoreBackup(backup);
+  cluster.CompleteCatalog();
   cluster.GetWorld().RunFor(20s);
   ExpectSegmentsKept(expected.segments, cluster.GetTimeline(0, id));
   cluster.ExpectValidTimeline(0, expected);
@@ -678,8 +550,9 @@ TEST(UploadRestoreTest, UploadsLedgerThatReturnsAfterReplicasWereDropped) {
   }
   const RecordingTimeline expected = cluster.GetTimeline(0, id);
   cluster.RestoreBackup(cluster.SaveBackup());
-  // The record of an earlier backup is stopped, and its write starts the upload before any node has merged
-  // its copy.
+  cluster.CompleteCatalog();
+  // The record of an earlier backup is stopped, and its write starts the upload before late nodes have merged
+  // their copies.
   cluster.EditRecord(id, [&](RecordingRecord& record) {
     record.ledgers.pop_back();
     record.SetStopTime(cluster.GetNode(0).host.GetWallTime(), StopReason::kCatalogRestored);

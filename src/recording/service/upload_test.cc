@@ -313,6 +313,7 @@ TEST_F(ForgottenUploadTest, FailedAttemptOfOutdatedNodeKeepsItsObjects) {
   }
   cluster.RestoreBackup(backup);
   cluster.RestartNode(outdated_node);
+  cluster.CompleteCatalog();
   world.RunFor(30s);
   ASSERT_GT(cluster.GetCounter("recording_upload_failures"), 0);
   EXPECT_TRUE(bucket.objects == expected_objects);
@@ -338,6 +339,7 @@ TEST_F(ForgottenUploadTest, IncompleteAttemptNeitherDeletesNorReplacesIt) {
   cluster.RestoreBackup(backup);
   cluster.EditRecord(id, [](RecordingRecord& record) { record.upload = UploadState{1, "prefix/"}; });
   for (size_t index = 0; index < kNodeCount; ++index) cluster.RestartNode(index);
+  cluster.CompleteCatalog();
   world.RunFor(200s);
   ASSERT_GT(ReadRecord().upload.value().copy.value().lost_segment_count, 0);
   for (const auto& [index, image] : images) {

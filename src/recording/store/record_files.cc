@@ -75,8 +75,6 @@ Task<Status> RecordFiles::MergeIntoFile(RecordingId recording_id, RecordingRecor
   const Result<std::optional<RecordCopy>> existing = co_await ReadFile(file_name);
   if (!existing) co_return existing.GetError();
   uint32_t generation = context_.GetClusterGeneration();
-  // A first copy of an unconfirmed record proves nothing, but would count towards its confirmation.
-  if (!*existing && !record.deletion_time && record.PredatesGeneration(generation)) co_return kOk;
   if (const std::optional<RecordCopy>& copy = *existing) {
     if (MergeRecord(copy->record, record) ||
         (generation != copy->cluster_generation && AddObjectsToTombstone(copy->record, record)))
@@ -98,7 +96,8 @@ Task<Status> RecordFiles::MergeIntoFile(RecordingId recording_id, RecordingRecor
   co_return co_await completions.Receive();
 }
 
-Task<Result<std::vector<RecordCopy>>> RecordFiles::ListCopies(std::vector<RecordingId> excluded_ids) {
+Task<Result<std::vector<RecordCopy>>> RecordFiles::ListCopies(std::vector<RecordingId> excluded_ids,
+                                                              Status* read_status) {
   std::set<std::string> excluded_names;
   for (const RecordingId& recording_id : excluded_ids) excluded_names.insert(GetFileName(recording_id));
   Channel<Result<std::vector<FileInfo>>> listings;
@@ -109,6 +108,7 @@ Task<Result<std::vector<RecordCopy>>> RecordFiles::ListCopies(std::vector<Record
   for (const FileInfo& file : *files) {
     if (!file.name.ends_with(kExtension) || excluded_names.contains(file.name)) continue;
     Result<std::optional<RecordCopy>> copy = co_await ReadFile(file.name);
+    if (!copy && read_status != nullptr) *read_status = copy.GetError();
     if (copy && *copy && ParseCallId((*copy)->recording_id)) copies.push_back(**std::move(copy));
   }
   co_return copies;

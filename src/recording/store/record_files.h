@@ -26,11 +26,12 @@ class RecordFiles {
 
   // Waits for the copies that are being written. A file that a crash has torn counts as absent.
   Task<Result<std::optional<RecordCopy>>> ReadCopy(RecordingId recording_id);
-  // Stores `record`, together with whatever only the existing copy knows. After a restore, an active record
-  // gets no first copy until it is confirmed.
+  // Stores `record`, together with whatever only the existing copy knows.
   Task<Status> SaveCopy(RecordingId recording_id, RecordingRecord record);
-  // Returns the copies of all recordings other than `excluded_ids`.
-  Task<Result<std::vector<RecordCopy>>> ListCopies(std::vector<RecordingId> excluded_ids);
+  // Returns the copies of all recordings other than `excluded_ids`. A file that cannot be read is omitted,
+  // and its error is assigned to `read_status` unless that is null.
+  Task<Result<std::vector<RecordCopy>>> ListCopies(std::vector<RecordingId> excluded_ids,
+                                                   Status* read_status);
   Task<Status> RemoveCopy(RecordingId recording_id);
 
  private:

@@ -5,7 +5,6 @@
 
 #include <algorithm>
 
-#include "recording/repair/catalog_restore.h"
 #include "recording/repair/recording_repair.h"
 #include "recording/repair/replica_client.h"
 
@@ -219,8 +218,6 @@ Task<Result<StoredRecording>> RecordingWriter::OpenLedger() {
 }
 
 Result<Change> RecordingWriter::AppendLedger(RecordingRecord& record, WallTime open_time) {
-  if (PredatesRestore(context_, record))
-    return Error{ErrorCode::kUnavailable, "the restored record may lack ledgers that the disks have"};
   const NodeIdentity self = context_.membership.GetSelf().identity;
   for (ledger_id_.number = 0; ledger_id_.number < record.ledgers.size(); ++ledger_id_.number) {
     Ledger& ledger = record.ledgers[ledger_id_.number];

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/auth/tokens.h"
 #include "call/signalling/node_messages.h"
 #include "call/signalling/web_socket_client.h"
 #include "cluster/metadata/node_metadata_store.h"
@@ -44,10 +45,9 @@ void Node::StartRegistration() {
                         .zone = config_.zone,
                         .peer_address = config_.peer_address,
                         .public_url = config_.public_url,
-                        .encoder_slots = config_.encoder_slots,
-                        .keeps_predecessor_buffer = true};
+                        .encoder_slots = config_.encoder_slots};
   membership_agent_ = std::make_unique<MembershipAgent>(
-      MembershipAgent::Config{self, config_.monitor_addresses}, environment_.scheduler, *messenger_,
+      MembershipAgent::Config{self, config_.monitor_addresses, ListKeyFingerprints(keys_.token_key)}, environment_.scheduler, *messenger_,
       *metadata_store_, environment_.counters,
       MembershipAgent::Callbacks{.on_registered = [this] { StartUpgrade(); },
                                  .on_revoked = [this] { HandleRevocation(); }});

@@ -18,13 +18,12 @@ constexpr TimeDelta kFinishDelay = 3ms;
 }  // namespace
 
 NodeDrain::NodeDrain(EdgeService& edge, const RenditionHost& rendition_host,
-                     RecordingService& recording_service, PinChangeLog& pin_changes,
-                     MetadataStore& metadata_store, std::function<size_t()> move_rooms,
-                     std::function<void()> on_finishing, std::function<void(bool)> on_finished)
+                     RecordingService& recording_service, MetadataStore& metadata_store,
+                     std::function<size_t()> move_rooms, std::function<void()> on_finishing,
+                     std::function<void(bool)> on_finished)
     : context_(edge.GetContext()),
       rendition_host_(rendition_host),
       recording_service_(recording_service),
-      pin_changes_(pin_changes),
       metadata_store_(metadata_store),
       move_rooms_(std::move(move_rooms)),
       on_finishing_(std::move(on_finishing)),
@@ -69,10 +68,7 @@ void NodeDrain::WriteMark() {
 void NodeDrain::ContinueDrain() {
   if (GetState() == DrainState::kNone) WriteMark();
   if (GetState() == DrainState::kDecommissioning && !std::exchange(is_evacuating_, true)) {
-    recording_service_.EvacuateSegments([this](const Status& status) {
-      if (!status) return FinishEvacuation(status);
-      pin_changes_.EvacuateLog(std::bind_front(&NodeDrain::FinishEvacuation, this));
-    });
+    recording_service_.EvacuateSegments(std::bind_front(&NodeDrain::FinishEvacuation, this));
   }
   if (context_.membership.IsUnschedulable(context_.membership.GetSelf().identity.id))
     progress_.client_count = static_cast<uint32_t>(client_migrator_.MoveClients() + move_rooms_());
@@ -92,7 +88,6 @@ void NodeDrain::ContinueDrain() {
 }
 
 void NodeDrain::FinishEvacuation(const Status& status) {
-  // After a restore, this disk can have the last copy of a call's settings.
   is_evacuated_ = status.IsOk();
   has_evacuation_ended_ = true;
   if (!status) spdlog::error("event=decommission_failed error={:?}", status.GetError().message);

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "call/edge/client_migrator.h"
-#include "gateway/sip/pin_change_log.h"
 #include "pipeline/encoding/rendition_host.h"
 #include "recording/service/recording_service.h"
 
@@ -35,7 +34,7 @@ class NodeDrain {
   // `move_rooms` runs repeatedly, and returns the number of SIP rooms that remain. `on_finishing` runs a
   // moment before `on_finished`. Each of these two runs once, and must not destroy this object.
   NodeDrain(EdgeService& edge, const RenditionHost& rendition_host, RecordingService& recording_service,
-            PinChangeLog& pin_changes, MetadataStore& metadata_store, std::function<size_t()> move_rooms,
+            MetadataStore& metadata_store, std::function<size_t()> move_rooms,
             std::function<void()> on_finishing, std::function<void(bool is_decommissioned)> on_finished);
 
   // Marks the node as draining. A decommission in progress then ends within `kTimeout`, complete or not.
@@ -53,7 +52,6 @@ class NodeDrain {
   const EdgeContext& context_;
   const RenditionHost& rendition_host_;
   RecordingService& recording_service_;
-  PinChangeLog& pin_changes_;
   MetadataStore& metadata_store_;
   const std::function<size_t()> move_rooms_;
   const std::function<void()> on_finishing_;

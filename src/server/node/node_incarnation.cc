@@ -1,9 +1,9 @@
 #include "server/node/node_incarnation.h"
 
-#include "cluster/membership/membership_keys.h"
 #include "gateway/api/call_listing_route.h"
 #include "gateway/api/playback_routes.h"
 #include "gateway/api/recording_routes.h"
+#include "gateway/api/restore_route.h"
 #include "gateway/sip/sip_routes.h"
 #include "pipeline/encoding/software_encoder.h"
 #include "pipeline/encoding/synthetic_encoder.h"
@@ -93,11 +93,8 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeyRings
              &call_history_, config.mix_observer,
              std::bind_front(&RecordingService::CreateSpeechSink, &recording_service_)},
             overload_, environment.webrtc_transport, keys.token_key, config.turn),
-      pin_changes_(cluster_clock, messenger, membership, membership.GetMetadataStore(), environment.disk),
       pin_store_(cluster_clock, membership.GetMetadataStore(), keys.token_key,
-                 GetGeneration(membership.GetSelf().identity.incarnation),
-                 std::bind_front(&PinChangeLog::AddChange, &pin_changes_),
-                 std::bind_front(&PinChangeLog::RestoreKeys, &pin_changes_)),
+                 membership.GetRestore() ? membership.GetRestore()->revision : 0),
       cluster_survey_({environment.scheduler, messenger, membership, environment.counters},
                       {std::bind_front(&NodeIncarnation::GetNodeStatus, this),
                        std::bind_front(&ControllerService::ListActiveCalls, &controller_service_),
@@ -108,7 +105,7 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeyRings
                       membership.GetMetadataStore()),
       call_routes_(controller_service_.GetContext(), cluster_survey_, recording_service_),
       drain_(
-          edge_, rendition_host_, recording_service_, pin_changes_, membership.GetMetadataStore(),
+          edge_, rendition_host_, recording_service_, membership.GetMetadataStore(),
           [this] { return rooms_ ? rooms_->MoveRooms() : 0; },
           [this] {
             if (rooms_) rooms_->HangUpRooms();
@@ -126,6 +123,7 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeyRings
   cluster_routes_.AddRoutes(http_router_);
   AddCallListingRoute(http_router_, cluster_survey_, membership.GetMetadataStore());
   AddRecordingRoutes(http_router_, recording_service_);
+  AddRestoreRoute(http_router_, recording_service_);
   whip_service_.AddRoutes(http_router_);
   AddSipRoutes(http_router_, cluster_clock, pin_store_, keys.token_key);
   AddPlacementRoute(http_router_, edge_.GetContext());
@@ -187,6 +185,7 @@ NodeStatus NodeIncarnation::GetNodeStatus() const {
   status.degraded_recording_ids = limit_ids(degraded.first_ids);
   status.unsaved_recording_count = static_cast<uint32_t>(unsaved_ids.size());
   status.unsaved_recording_ids = limit_ids(unsaved_ids);
+  status.is_catalog_complete = recording_service_.IsCatalogComplete();
   status.pending_upload_count = static_cast<uint32_t>(recording_service_.CountPendingUploads());
   if (webhooks_) status.pending_webhook_count = static_cast<uint32_t>(webhooks_->CountPendingEvents());
   for (const CallSummary& call : controller_service_.ListActiveCalls("", SIZE_MAX)) {

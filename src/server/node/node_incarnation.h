@@ -10,7 +10,6 @@
 #include "gateway/api/call_routes.h"
 #include "gateway/api/cluster_routes.h"
 #include "gateway/api/http_router.h"
-#include "gateway/sip/pin_change_log.h"
 #include "gateway/sip/room_service.h"
 #include "gateway/webhook/webhook_service.h"
 #include "gateway/whip/whip_service.h"
@@ -55,7 +54,6 @@ class NodeIncarnation {
   ControllerService controller_service_;
   WhipService whip_service_;
   EdgeService edge_;
-  PinChangeLog pin_changes_;
   ShortPinStore pin_store_;
   std::optional<RoomService> rooms_;
   ClusterSurvey cluster_survey_;

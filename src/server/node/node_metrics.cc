@@ -55,6 +55,7 @@ HttpResponse CollectMetrics(const NodeStatus& status, const MembershipAgent& mem
   page.AddGauge("degraded_recordings", status.degraded_recording_count);
   page.AddGauge("unsaved_recordings", status.unsaved_recording_count);
   page.AddGauge("pending_webhook_events", status.pending_webhook_count);
+  page.AddGauge("is_recording_catalog_complete", status.is_catalog_complete ? 1 : 0);
   page.AddGauge("pending_uploads", status.pending_upload_count);
   const OverloadControl::Loads loads = overload.GetLoads();
   page.AddGauge("load", loads.packet_path, {{"resource", "packet_path"}});

@@ -1,0 +1,114 @@
+// The commands that follow a restore of etcd.
+
+#include <fmt/format.h>
+
+#include <boost/algorithm/string/trim.hpp>
+#include <thread>
+
+#include "cli/api_command.h"
+#include "cli/text_table.h"
+#include "gateway/api/integer_parameter.h"
+
+namespace ronde {
+namespace {
+
+namespace json = boost::json;
+
+constexpr TimeDelta kPollInterval = 500ms;
+constexpr size_t kMaxNodeCount = 8192;
+
+struct NodeLists {
+  std::vector<std::string> nodes;
+  std::vector<std::string> lost_nodes;
+};
+
+// Each element of `ranges` is "ID" or "FIRST-LAST".
+Result<json::array> ExpandNodeRanges(std::string_view option, const std::vector<std::string>& ranges) {
+  json::array node_ids;
+  for (const std::string& range : ranges) {
+    const size_t separator = range.find('-');
+    const auto first = ParseInteger<uint32_t>(option, boost::trim_copy(range.substr(0, separator)));
+    const auto last = separator == std::string::npos
+                          ? first
+                          : ParseInteger<uint32_t>(option, boost::trim_copy(range.substr(separator + 1)));
+    if (!first || !last || *first > *last || node_ids.size() + (*last - *first) >= kMaxNodeCount) {
+      return Error{ErrorCode::kInvalidArgument,
+                   fmt::format("{} has {:?}: expected up to {} node IDs, such as 0-11,20", option, range,
+                               kMaxNodeCount)};
+    }
+    for (uint64_t node_id = *first; node_id <= *last; ++node_id) node_ids.emplace_back(node_id);
+  }
+  return node_ids;
+}
+
+Result<int> RestoreCluster(const ApiOptions& options, const NodeLists& lists) {
+  const Result<json::array> nodes = ExpandNodeRanges("--nodes", lists.nodes);
+  if (!nodes) return nodes.GetError();
+  const Result<json::array> lost_nodes = ExpandNodeRanges("--lost", lists.lost_nodes);
+  if (!lost_nodes) return lost_nodes.GetError();
+  const json::value request = {{"nodes", *nodes}, {"lost_nodes", *lost_nodes}};
+  for (std::string previous_ids;; std::this_thread::sleep_for(kPollInterval)) {
+    const Result<json::value> progress =
+        options.client.SendApiRequest("POST", "/v1/cluster/restore", request);
+    if (!progress) return progress.GetError();
+    if (progress->at("is_complete") == true) {
+      return options.PrintResult(
+          *progress,
+          "The recording catalog is complete. The backup's short PINs are suspended until they "
+          "are confirmed: see \"ronde sip confirm --help\".\n");
+    }
+    if (progress->at("merging_nodes").as_array().empty()) {
+      return Error{
+          ErrorCode::kUnavailable,
+          fmt::format("recordings stay unavailable, because these nodes are not registered: {}. Start them, "
+                      "or name those whose disks are gone with --lost, and repeat this command",
+                      FormatCell(progress->at("absent_nodes")))};
+    }
+    const std::string node_ids = FormatCell(progress->at("merging_nodes"));
+    if (std::exchange(previous_ids, node_ids) != node_ids)
+      fmt::print(stderr, "Waiting for the disks of these nodes, which log any catalog_rebuild_delayed: {}\n",
+                 node_ids);
+  }
+}
+
+Result<int> ConfirmPins(const ApiOptions& options, const std::string& pin) {
+  const Result<json::value> result =
+      pin.empty() ? options.client.SendApiRequest("POST", "/v1/sip/pins/confirm")
+                  : options.client.SendApiRequest(
+                        "POST", fmt::format("/v1/sip/pins/{}/confirm", EncodeUrlComponent(pin)),
+                        json::object{{"call_id", options.call_id}});
+  if (!result) return result.GetError();
+  return options.PrintResult(*result,
+                             pin.empty() ? "All short PINs are confirmed.\n" : "The PIN is confirmed.\n");
+}
+
+}  // namespace
+
+void AddRestoreSubcommand(CLI::App& cluster) {
+  const auto lists = std::make_shared<NodeLists>();
+  CLI::App& command =
+      AddApiSubcommand(cluster, "restore",
+                       "After a restore of etcd, rebuild the recording catalog from the nodes' disks",
+                       [lists](const ApiOptions& options) { return RestoreCluster(options, *lists); })
+          .command;
+  command.add_option("--nodes", lists->nodes, "IDs of all nodes at the time of the failure, such as 0-11,20")
+      ->delimiter(',')
+      ->required();
+  command.add_option("--lost", lists->lost_nodes, "IDs of the nodes whose disks are gone")->delimiter(',');
+}
+
+void AddPinConfirmationSubcommand(CLI::App& sip) {
+  const auto pin = std::make_shared<std::string>();
+  const ApiSubcommand confirm =
+      AddApiSubcommand(sip, "confirm", "Confirm short PINs that a restore of etcd has suspended",
+                       [pin](const ApiOptions& options) { return ConfirmPins(options, *pin); });
+  CLI::App& scope = *confirm.command.add_option_group("scope")->require_option(1);
+  CLI::Option* pin_option = scope.add_option("--pin", *pin, "One PIN")->check([](const std::string& value) {
+    return value.empty() ? "the PIN is empty" : "";
+  });
+  scope.add_flag("--all")->description("Every PIN of the backup, including those that were revoked after it");
+  pin_option->needs(
+      confirm.command.add_option("--call", confirm.options.call_id, "Call ID of the PIN")->needs(pin_option));
+}
+
+}  // namespace ronde

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <set>
+
+#include "base/identifiers.h"
+
+namespace ronde {
+
+// What only the operator knows after a restore of the metadata store.
+struct RebuildRequest {
+  // The cluster's nodes at the time of the failure. The backup lacks those that were added after it.
+  std::set<NodeId> nodes;
+  // The nodes whose disks are not awaited.
+  std::set<NodeId> lost_nodes;
+};
+
+// The nodes that have neither reported nor been declared lost.
+struct RebuildProgress {
+  std::set<NodeId> merging_nodes;
+  std::set<NodeId> absent_nodes;
+
+  bool IsComplete() const { return merging_nodes.empty() && absent_nodes.empty(); }
+};
+
+}  // namespace ronde
