@@ -73,7 +73,7 @@ Result<int> RestoreCluster(const ApiOptions& options, const NodeLists& lists) {
 
 Result<int> ConfirmPins(const ApiOptions& options, const std::string& pin) {
   const Result<json::value> result =
-      pin.empty() ? options.client.SendApiRequest("POST", "/v1/sip/pins/confirm")
+      pin.empty() ? options.client.SendApiRequest("POST", "/v1/sip/confirm-pins")
                   : options.client.SendApiRequest(
                         "POST", fmt::format("/v1/sip/pins/{}/confirm", EncodeUrlComponent(pin)),
                         json::object{{"call_id", options.call_id}});

@@ -51,7 +51,7 @@ TEST_F(ClusterRestoreTest, RefusesEarlierTokensOnEveryNodeAndAfterRestarts) {
   ScriptedParticipant& alice = Join("alice", 0);
   ScriptedParticipant& removed = Join("mallory", 1);
   backup_ = metadata_.TakeSnapshot();
-  RequestJson("DELETE", "/v1/calls/call/participants/mallory");
+  RequestJson("POST", "/v1/calls/call/participants/mallory/remove");
   RestoreBackup(backup_);
   const std::string later_token = CreateToken(client_host_.GetWallTime());
   for (int index = 0; index < kNodeCount; ++index) {
@@ -108,6 +108,32 @@ TEST_F(ClusterRestoreTest, KeepsLaterStopsStartsAndDeletions) {
   EXPECT_GE(recording.at("segments").as_array().size(), saved_count);
   EXPECT_EQ(RequestJson("POST", active_path + "/verify").at("is_intact"), true);
   EXPECT_NE(RequestJson("GET", StartRecording("call")).at("segments"), json::array());
+}
+
+// Nobody runs the restore command, and nobody joins one of the calls again.
+TEST_F(ClusterRestoreTest, EndsMeetingsAndKeepsRemovalsOfTheBackup) {
+  ScriptedParticipant& alice = Join("alice", 0);
+  Join("bob", 3, "other");
+  StartRecording("call");
+  RequestJson("POST", "/v1/calls/call/participants/carol/remove");
+  backup_ = metadata_.TakeSnapshot();
+  Join("dave", 2);
+  world_.RunFor(2s);
+  const size_t earlier_event_count = events_.size();
+  RestoreBackup(backup_);
+  EXPECT_FALSE(alice.IsInCall());
+  EXPECT_EQ(RequestJson("GET", "/v1/calls").at("calls"), json::array());
+  EXPECT_THAT(JoinWithToken(CreateToken(client_host_.GetWallTime())), HasSubstr("removed"));
+  EXPECT_EQ(Join("erin", 1).FindLastMessage("call").at("recording"), false);
+  world_.RunFor(2s);
+  // `events_` omits an event that repeats an ID.
+  std::map<std::string, std::vector<std::string>> types_by_call;
+  for (const json::value& event : std::span(events_).subspan(earlier_event_count))
+    types_by_call[std::string(event.at("call_id").as_string())].emplace_back(event.at("type").as_string());
+  EXPECT_THAT(types_by_call["other"], testing::ElementsAre("participant.left", "call.ended"));
+  EXPECT_THAT(types_by_call["call"],
+              testing::ElementsAre("recording.stopped", "participant.left", "call.ended", "call.started",
+                                   "participant.joined"));
 }
 
 TEST_F(ClusterRestoreTest, RequestNamesTheAwaitedNodesAndRefusesBadInput) {

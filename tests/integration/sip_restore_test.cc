@@ -1,4 +1,4 @@
-// Rooms and short PINs after a restore of the metadata store.
+// Short PINs after a restore of the metadata store.
 
 #include <boost/json/serialize.hpp>
 
@@ -15,17 +15,6 @@ class SipRestoreTest : public ApiTest {
     backup_ = world_.GetMetadataService().TakeSnapshot();
   }
   void RestoreBackup() { ApiTest::RestoreBackup(backup_); }
-  ScriptedRoom& DialRoom() {
-    ScriptedRoom& room = rooms_.emplace_back(world_, cluster_, CreateSdp());
-    // RFC 3261, section 12.2.2.
-    room.select_status = [last_number = uint32_t{0}](const SipMessage& request) mutable {
-      last_number = std::max(last_number, request.sequence_number);
-      return request.sequence_number < last_number ? 500 : 200;
-    };
-    EXPECT_EQ(room.Dial(0, "call").status, 200);
-    room.StartCamera();
-    return room;
-  }
   void RestartAllNodes(EventDisk disk = EventDisk::kKept) {
     for (int index = 0; index < kNodeCount; ++index) cluster_.KillNode(index);
     for (int index = 0; index < kNodeCount; ++index) ASSERT_TRUE(cluster_.RestartNode(index, disk));
@@ -35,15 +24,6 @@ class SipRestoreTest : public ApiTest {
     cluster_.KillNode(node_index);
     ASSERT_TRUE(cluster_.RestartNode(node_index, EventDisk::kEmpty));
     world_.RunFor(4s);
-  }
-  void ExpectVideoInAllRooms() {
-    for (ScriptedRoom& room : rooms_) room.frames.clear();
-    world_.RunFor(1s);
-    for (const ScriptedRoom& room : rooms_)
-      EXPECT_GT(std::ranges::count_if(
-                    room.frames,
-                    [](const ReceivedFrame& received) { return !IsAudioCodec(received.frame->codec); }),
-                10);
   }
   std::string IssuePin(const CallId& call_id) {
     return std::string(RequestJson("POST", "/v1/sip/pins", fmt::format(R"({{"call_id": "{}"}})", call_id))
@@ -65,38 +45,6 @@ class SipRestoreTest : public ApiTest {
   std::deque<ScriptedRoom> rooms_;
   simulation::SimulatedMetadataService::Snapshot backup_ = world_.GetMetadataService().TakeSnapshot();
 };
-
-TEST_F(SipRestoreTest, ResumesRoomsThatDialledOrMovedAfterTheBackup) {
-  DialRoom();
-  world_.RunFor(1s);
-  RestartAllNodes();
-  DialRoom();
-  SaveBackup();
-  DialRoom();
-  world_.RunFor(1s);
-  for (int restart_count = 0; restart_count < 3; ++restart_count) RestartAllNodes();
-  DialRoom();
-  for (int restore_count = 0; restore_count < 2; ++restore_count) {
-    for (ScriptedRoom& room : rooms_) room.requests.clear();
-    RestoreBackup();
-    ExpectVideoInAllRooms();
-    for (const ScriptedRoom& room : rooms_) EXPECT_EQ(room.CountRequests("INVITE"), 1);
-  }
-}
-
-TEST_F(SipRestoreTest, RoomThatHungUpAfterTheBackupDoesNotEnterTheCall) {
-  ScriptedRoom& room = DialRoom();
-  SaveBackup();
-  ASSERT_EQ(room.SendRequest(room.CreateRequest("BYE")).status, 200);
-  room.admitted_node = SocketAddress();
-  // No node remembers the end of the session, as after its expiry.
-  RestartAllNodes(EventDisk::kEmpty);
-  world_.RunFor(30s);
-  events_.clear();
-  RestoreBackup();
-  world_.RunFor(60s);
-  EXPECT_THAT(events_, testing::IsEmpty());
-}
 
 TEST_F(SipRestoreTest, SuspendsEachPinOfTheBackupUntilItIsConfirmed) {
   const std::string revoked_pin = IssuePin("revoked");
@@ -125,7 +73,7 @@ TEST_F(SipRestoreTest, ConfirmationOfAllPinsKeepsRevocationsAndLastsUntilTheNext
   world_.GetMetadataService().SetFull(true);
   RequestJson("DELETE", "/v1/sip/pins/" + pins[1]);
   world_.GetMetadataService().SetFull(false);
-  RequestJson("POST", "/v1/sip/pins/confirm");
+  RequestJson("POST", "/v1/sip/confirm-pins");
   ConfirmPin(pins[1], "call-1", 404);
   RestartAllNodes();
   ExpectAdmission(pins[0], "call-0", false);

@@ -6,6 +6,7 @@
 
 #include "base/io/task.h"
 #include "server/node/node_incarnation.h"
+#include "testing/recording_lifecycle.h"
 
 namespace ronde::tools {
 namespace {
@@ -17,11 +18,9 @@ constexpr TimeDelta kFrameInterval = 33ms;
 constexpr int kWritersPerNode = 8;
 
 Task<Status> StoreRecording(Scheduler& scheduler, RecordingService& service, CallId call_id) {
-  Channel<Result<RecordingSummary>> responses;
-  service.StartRecording(call_id, responses.CreateCallback());
-  const Result<RecordingSummary> started = co_await responses.Receive();
+  const Result<RecordingId> started = co_await simulation::StartRecordingWithoutCall(service, call_id);
   if (!started) co_return started.GetError();
-  std::unique_ptr<RecordingSink> sink = service.CreateWriter(started->id, Epoch{1}, [] {});
+  std::unique_ptr<RecordingSink> sink = service.CreateWriter(*started, Epoch{1}, [] {});
   for (uint32_t sequence = 0; sequence < 2; ++sequence) {
     const CaptureTime time(scheduler.GetWallTime().time_since_epoch() + sequence * kFrameInterval);
     sink->WriteFrame(std::make_shared<Frame>(Frame{.codec = Codec::kH264,
@@ -33,8 +32,7 @@ Task<Status> StoreRecording(Scheduler& scheduler, RecordingService& service, Cal
   }
   sink.reset();
   while (service.GetWriterCount() > 0) co_await SleepFor(scheduler, kPollInterval);
-  service.StopRecording(started->id, responses.CreateCallback());
-  const Result<RecordingSummary> stopped = co_await responses.Receive();
+  const Result<RecordingSummary> stopped = co_await simulation::StopRecordingWithoutCall(service, *started);
   co_return stopped ? Status(kOk) : stopped.GetError();
 }
 

@@ -237,7 +237,7 @@ Task<Status> CallCoordinator::PrepareStart(RecordingId recording_id, Timestamp d
     co_await SleepFor(context_.scheduler, kPresencePollInterval);
   }
   if (FindRecord()->head.recording && !meeting_.FindSettledAbsence(*FindRecord())) co_return kOk;
-  co_return co_await recording_service_.CheckDiskCapacity(recording_id);
+  co_return co_await recording_service_.CheckStartPreconditions(recording_id);
 }
 
 bool CallCoordinator::RunMaintenance() {

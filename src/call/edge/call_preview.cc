@@ -20,7 +20,8 @@ CallPreview CreatePreview(const JoinClaims& claims, uint32_t participant_count, 
 
 void FetchCallPreview(const EdgeContext& context, const std::string& token, const KeyRing& token_key,
                       std::function<void(const Result<CallPreview>&)> callback) {
-  const Result<JoinClaims> claims = VerifyJoinToken(token, token_key, GetExternalTime(context.scheduler), context.membership.GetTokenCutoff());
+  const Result<JoinClaims> claims = VerifyJoinToken(token, token_key, GetExternalTime(context.scheduler),
+                                                    context.membership.GetTokenCutoff());
   if (!claims) return callback(claims.GetError());
   context.messenger.Call(
       SelectController(context.membership, claims->call_id).id, DescribeCallRequest{claims->call_id},

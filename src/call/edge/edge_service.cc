@@ -1,7 +1,7 @@
 #include "call/edge/edge_service.h"
 
 #include "pipeline/encoding/rendition_messages.h"
-#include "recording/model/meeting_status.h"
+#include "recording/model/orphaned_call.h"
 
 namespace ronde {
 namespace {

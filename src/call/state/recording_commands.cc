@@ -94,7 +94,9 @@ void RemoveRecordedEntry(Transition& transition, const SessionRecord& session) {
 
 void StopActiveRecording(Transition& transition, StopReason reason, WallTime time) {
   if (!transition.head.recording) return;
-  transition.EditRecording(EditType::kStop, time).stop_reason = reason;
+  // The rebuild of the catalog stops that record, and the call must not wait for it.
+  if (reason != StopReason::kCatalogRestored)
+    transition.EditRecording(EditType::kStop, time).stop_reason = reason;
   AddRecordingEvent(transition, CallEventType::kRecordingStopped).stop_reason = reason;
   transition.changes.result.recording_id = transition.head.recording->id;
   transition.head.recording.reset();

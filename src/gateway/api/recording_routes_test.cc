@@ -12,6 +12,7 @@
 #include "recording/playback/playlist.h"
 #include "testing/fake_cluster/fake_cluster.h"
 #include "testing/premixed_segment.h"
+#include "testing/recording_lifecycle.h"
 
 namespace ronde {
 namespace {
@@ -43,17 +44,29 @@ class RecordingRoutesTest : public testing::Test {
     RONDE_CHECK(world.RunUntil([&] { return status != 0; }, 60s));
     return status;
   }
+  template <typename T>
+  T RunTask(Task<Result<T>> task) {
+    std::optional<Result<T>> result;
+    TaskSet tasks(cluster.GetNode(0).host);
+    tasks.AddTask(std::move(task), [&](Result<T> value) { result = std::move(value); });
+    RONDE_CHECK(world.RunUntil([&] { return result.has_value(); }, 60s));
+    return **result;
+  }
+  RecordingId StartRecording(const CallId& call_id) {
+    return RunTask(simulation::StartRecordingWithoutCall(services[0], call_id));
+  }
+  RecordingSummary StopRecording(const RecordingId& id) {
+    return RunTask(simulation::StopRecordingWithoutCall(services[0], id));
+  }
   // Returns the ID of a stopped recording with one frame.
   std::string RecordFrame(const CallId& call_id) {
-    const std::string id(RequestJson("POST", "", fmt::format(R"({{"call_id": "{}"}})", call_id))
-                             .at("recording_id")
-                             .as_string());
+    const std::string id = StartRecording(call_id);
     const auto sink = services[1].CreateWriter(id, Epoch{7}, [] {});
     const CaptureTime now(cluster.GetNode(1).host.GetWallTime().time_since_epoch());
     sink->WriteFrame(
         std::make_shared<Frame>(Frame{.position = {0, now}, .is_keyframe = true, .payload = {'a', 'b'}}));
     world.RunFor(30ms);
-    RequestJson("POST", "/" + id + "/stop");
+    StopRecording(id);
     return id;
   }
   boost::json::value RequestJson(std::string method, const std::string& suffix, std::string body = "") {
@@ -68,15 +81,15 @@ class RecordingRoutesTest : public testing::Test {
   HttpRouter router{"key"};
 };
 
-TEST_F(RecordingRoutesTest, StartsStopsReadsVerifiesAndDeletesRecording) {
-  const std::string id(RequestJson("POST", "", R"({"call_id": "standup"})").at("recording_id").as_string());
+TEST_F(RecordingRoutesTest, ReadsVerifiesAndDeletesRecording) {
+  const std::string id = StartRecording("standup");
   const auto sink = services[1].CreateWriter(id, Epoch{7}, [] {});
   const CaptureTime now(cluster.GetNode(1).host.GetWallTime().time_since_epoch());
   sink->WriteFrame(std::make_shared<Frame>(
       Frame{.position = {0, now}, .sequence = 1, .is_keyframe = true, .payload = {'a', 'b'}}));
   world.RunFor(30ms);
   EXPECT_EQ(SendRequest("DELETE", "/" + id).status, 409);
-  EXPECT_EQ(RequestJson("POST", "/" + id + "/stop").at("state"), "stopped");
+  EXPECT_EQ(StopRecording(id).state, RecordingState::kStopped);
 
   EXPECT_EQ(RequestJson("GET", "?call_id=standup").at_pointer("/recordings/0/recording_id"), id.c_str());
   EXPECT_EQ(RequestJson("GET", "/" + id).at_pointer("/segments/0/epoch"), 7);
@@ -96,8 +109,8 @@ TEST_F(RecordingRoutesTest, StartsStopsReadsVerifiesAndDeletesRecording) {
 
 TEST_F(RecordingRoutesTest, FiltersByHealthAndStartTime) {
   const std::string first_id = RecordFrame("a");
-  const std::string empty_id(RequestJson("POST", "", R"({"call_id": "b"})").at("recording_id").as_string());
-  const int64_t time_us = RequestJson("POST", "/" + empty_id + "/stop").at("started_at_us").as_int64();
+  const std::string empty_id = StartRecording("b");
+  const int64_t time_us = StopRecording(empty_id).start_time.time_since_epoch().count();
   const std::string last_id = RecordFrame("c");
   const auto list_ids = [&](const std::string& query) {
     const boost::json::value page = RequestJson("GET", query);
@@ -186,7 +199,7 @@ class StalledSpeechTest : public RecordingRoutesTest {
     }
   }
 
-  const std::string id{RequestJson("POST", "", R"({"call_id": "a"})").at("recording_id").as_string()};
+  const std::string id = StartRecording("a");
   uint32_t sequence = 0;
   std::vector<Bytes> payloads;
   const std::unique_ptr<SpeechSink> speech_sink = services[0].CreateSpeechSink();
@@ -206,7 +219,7 @@ TEST_F(StalledSpeechTest, ChangesNoUriOrFileThatLivePlayerHasFetched) {
     }
   }
   EXPECT_GE(files.size(), 7);
-  RequestJson("POST", "/" + id + "/stop");
+  StopRecording(id);
   for (const auto& [uri, file] : files)
     EXPECT_TRUE(SendRequest("GET", fmt::format("/{}/hls/{}", id, uri)).body == file) << uri;
   ExpectSpeechOnceAndInOrder();
@@ -217,7 +230,7 @@ TEST_F(StalledSpeechTest, PlaysInSegmentsOfThePreviousWriterAndUpToTheStop) {
   WriteFrames(*services[1].CreateWriter(id, Epoch{7}, [] {}), 180);
   const auto sink = services[2].CreateWriter(id, Epoch{8}, [] {});
   WriteFrames(*sink, 31);
-  RequestJson("POST", "/" + id + "/stop");
+  StopRecording(id);
   ExpectSpeechOnceAndInOrder();
 }
 
@@ -226,14 +239,14 @@ TEST_F(StalledSpeechTest, PlaysInAGap) {
   WriteFrames(*services[1].CreateWriter(id, Epoch{7}, [] {}), 180);
   world.RunFor(7s);
   WriteFrames(*services[2].CreateWriter(id, Epoch{8}, [] {}), 30);
-  RequestJson("POST", "/" + id + "/stop");
+  StopRecording(id);
   ExpectSpeechOnceAndInOrder();
 }
 
 TEST_F(StalledSpeechTest, PlaysAndHasATrackWithoutAnyVideo) {
   ScheduleSpeech(1s);
   world.RunFor(7s);
-  RequestJson("POST", "/" + id + "/stop");
+  StopRecording(id);
   ExpectSpeechOnceAndInOrder();
   const boost::json::value tracks = RequestJson("GET", "/" + id + "/tracks").at("tracks");
   ASSERT_EQ(tracks.as_array().size(), 1);
@@ -270,20 +283,16 @@ TEST_F(StalledSpeechTest, PlaysTheLateTrackOfRelease021InEarlierSegmentsUpToAGap
   for (const Segment& segment : segments)
     cluster.GetNode(1).messenger->Call(NodeId{0}, CopySegmentRequest{{id, Epoch{7}}, segment}, 1s,
                                        [](const auto&) {});
-  const auto update = services[0].UpdateRecord(id, [&](RecordingRecord& record) {
+  const auto update = services[0].GetCatalog().UpdateRecording(id, [&](RecordingRecord& record) {
     record.ledgers = {ledger};
     return RecordingCatalog::Change::kWrite;
   });
   world.RunFor(14s);
-  RequestJson("POST", "/" + id + "/stop");
+  StopRecording(id);
   ExpectSpeechOnceAndInOrder();
 }
 
 TEST_F(RecordingRoutesTest, RejectsMalformedRequests) {
-  for (const char* body :
-       {"", "{}", R"({"call_id": 1})", R"({"call_id": "a/b"})", R"({"call_id": "a", "layout": "grid"})"}) {
-    EXPECT_EQ(SendRequest("POST", "", body).status, 400) << body;
-  }
   for (const char* suffix :
        {"?health=fine", "?started_from_us=today", "/a-0000000000000000?allow_partial=1", "?limit=0",
         "?limit=x", "?calls=a", "?start_after=a", "/standup", "/a-0000000000000000/segments/-1",
@@ -292,11 +301,6 @@ TEST_F(RecordingRoutesTest, RejectsMalformedRequests) {
         "/a-0000000000000000/hls/gaps/4000001/0/0/1/media.m4s"}) {
     EXPECT_EQ(SendRequest("GET", suffix).status, 400) << suffix;
   }
-}
-
-TEST_F(RecordingRoutesTest, RefusesStartDuringMetadataOutage) {
-  world.GetMetadataService().SetAvailable(false);
-  EXPECT_EQ(SendRequest("POST", "", R"({"call_id": "standup"})").status, 503);
 }
 
 }  // namespace

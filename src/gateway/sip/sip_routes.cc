@@ -92,7 +92,7 @@ void AddConfirmationRoutes(HttpRouter& router, ShortPinStore& pin_store) {
                                  const Result<IssuedPin>& pin) { responder(MakePinResponse(call_id, pin)); });
       });
   router.AddRoute(
-      "POST", "/v1/sip/pins/confirm", [&pin_store](const ApiRequest& request, HttpResponder responder) {
+      "POST", "/v1/sip/confirm-pins", [&pin_store](const ApiRequest& request, HttpResponder responder) {
         if (const Status status = request.CheckNoArguments(); !status)
           return responder(MakeErrorResponse(status.GetError()));
         pin_store.ConfirmAllPins([responder = std::move(responder)](const Status& status) {

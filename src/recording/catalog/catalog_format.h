@@ -12,12 +12,6 @@
 namespace ronde {
 
 inline constexpr std::string_view kRecordingPrefix = "recordings/";
-// Followed by a call ID. The value is the ID of the call's active recording. The key is written again
-// whenever the record changes in a way that the call's controller must learn of.
-inline constexpr std::string_view kActivePrefix = "active-recordings/";
-// Followed by a number that is derived from a call ID. Each stop writes the key, and a start is conditional
-// on its revision, so that a delayed start has no effect after a later stop.
-inline constexpr std::string_view kStartFencePrefix = "recording-fences/";
 // Followed by a page's end key.
 inline constexpr std::string_view kPageIndexPrefix = "recording-pages/";
 // Appended to a prefix, it sorts after every record key with that prefix.

@@ -4,9 +4,6 @@
 
 #include <algorithm>
 
-#include "base/hash.h"
-#include "base/serialization.h"
-
 namespace ronde {
 namespace {
 
@@ -17,33 +14,6 @@ constexpr TimeDelta kCompletionPollInterval = 1s;
 constexpr int kMaxConflictCount = 16;
 // About 8 MB. Repair and scrub visit recordings in the order of their keys.
 constexpr size_t kMaxCachedPageCount = 16;
-// Calls share the fences, which are never deleted. With fewer, more starts conflict with another call's stop.
-constexpr uint64_t kStartFenceCount = 256;
-// Likewise, for each index of StopMarkers. A start fails if other calls' stops overwrite all its markers
-// meanwhile.
-constexpr uint64_t kStopMarkerCount = 2048;
-
-std::string GetFenceKey(const CallId& call_id) {
-  return fmt::format("{}{}", kStartFencePrefix, ComputeHash(AsBytes(call_id)) % kStartFenceCount);
-}
-
-std::string GetStopMarkerKey(const CallId& call_id, size_t index) {
-  const uint64_t hash = ComputeHash(AsBytes(call_id)) >> (16 * index);
-  return fmt::format("{}stops/{}/{}", kStartFencePrefix, index, hash % kStopMarkerCount);
-}
-
-void AddStopMarkerWrites(const StopMarker& marker, MetadataTransaction& transaction) {
-  const std::string value(AsText(Serialize(marker)));
-  for (size_t index = 0; index < std::tuple_size_v<StopMarkers>; ++index)
-    transaction.writes.push_back({GetStopMarkerKey(marker.call_id, index), value});
-}
-
-std::string GetActiveKey(const CallId& call_id) { return std::string(kActivePrefix) + call_id; }
-
-// What a controller must learn of, apart from the stop.
-auto GetMeetingState(const RecordingRecord& record) {
-  return std::pair(record.armed_time, record.pending_stop);
-}
 
 }  // namespace
 
@@ -51,87 +21,13 @@ Error CreateNotFoundError(const RecordingId& recording_id) {
   return {ErrorCode::kNotFound, fmt::format("recording_id={} does not exist", recording_id)};
 }
 
-Task<Result<RecordingId>> RecordingCatalog::InsertRecording(StoredRecording recording,
-                                                            std::optional<MetadataCondition> fence) {
-  const bool is_active = !recording.record.stop_time;
-  const std::string active_key = GetActiveKey(*ParseCallId(recording.id));
-  const std::string record_key = GetRecordKey(recording.id);
-  assign_holders_(recording.id, recording.record);
+Task<Status> RecordingCatalog::InsertRecording(StoredRecording recording) {
   MetadataTransaction transaction;
-  transaction.conditions = {{.key = record_key}};
-  transaction.writes = {{record_key, EncodeRecord(recording.record)}};
-  if (is_active) {
-    transaction.conditions.push_back({.key = active_key});
-    transaction.writes.push_back({active_key, recording.id});
-    transaction.reads = {{.key = active_key}};
-  }
-  if (fence) {
-    transaction.conditions.push_back(*fence);
-    transaction.reads.push_back({.key = record_key});
-  }
+  AddRecordWrite(recording, transaction);
   const Result<MetadataResponse> response = co_await ExecuteTransaction(transaction);
   if (!response) co_return response.GetError();
-  // Without an active recording, an earlier attempt has added the record.
-  const RecordingId id =
-      is_active && !response->reads.at(0).empty() ? response->reads[0].front().value : recording.id;
-  if (fence && id == recording.id && response->reads.back().empty())
-    co_return Error{ErrorCode::kConflict,
-                    fmt::format("a stop has preceded the insertion of recording_id={}", id)};
-  if (response->conditions_held) recording.revision = response->revision;
-  if (response->conditions_held || (is_active && id == recording.id))
-    on_written_(recording, response->conditions_held && is_active);
-  co_return id;
-}
-
-Task<Result<ActiveRecording>> RecordingCatalog::FindActiveRecording(CallId call_id,
-                                                                    FenceAccess fence_access) {
-  if (const Status status = ValidateCallId(call_id); !status) co_return status.GetError();
-  MetadataTransaction transaction;
-  transaction.reads = {{.key = GetActiveKey(call_id)}};
-  if (fence_access == FenceAccess::kRead) {
-    transaction.reads.push_back({.key = GetFenceKey(call_id)});
-    for (size_t index = 0; index < std::tuple_size_v<StopMarkers>; ++index)
-      transaction.reads.push_back({.key = GetStopMarkerKey(call_id, index)});
-  }
-  if (fence_access == FenceAccess::kWrite) {
-    transaction.writes.push_back({GetFenceKey(call_id), ""});
-    AddStopMarkerWrites({call_id, scheduler_.GetWallTime()}, transaction);
-  }
-  const Result<MetadataResponse> response = co_await ExecuteTransaction(transaction);
-  if (!response) co_return response.GetError();
-  const std::vector<MetadataEntry>& entries = response->reads.at(0);
-  ActiveRecording active{.revision = response->revision};
-  if (!entries.empty()) active = {entries.front().value, entries.front().revision};
-  if (fence_access == FenceAccess::kRead) {
-    const std::vector<MetadataEntry>& fences = response->reads.at(1);
-    active.fence = {GetFenceKey(call_id), fences.empty() ? 0 : fences.front().revision};
-    for (size_t index = 0; index < active.stop_markers.size(); ++index) {
-      for (const MetadataEntry& entry : response->reads.at(2 + index)) {
-        if (const auto marker = Deserialize<StopMarker>(AsBytes(entry.value)))
-          active.stop_markers[index] = *marker;
-        active.stop_markers[index].revision = entry.revision;
-      }
-    }
-  }
-  co_return active;
-}
-
-Registration RecordingCatalog::WatchActiveRecordings(std::function<void(const RecordingChange&)> callback) {
-  auto handle_changes = [callback = std::move(callback),
-                         active_keys = std::set<std::string>()](const MetadataChanges& changes) mutable {
-    std::set<std::string> deleted_keys(changes.deleted_keys.begin(), changes.deleted_keys.end());
-    if (changes.is_snapshot) deleted_keys = active_keys;
-    for (const MetadataEntry& entry : changes.updated) {
-      deleted_keys.erase(entry.key);
-      active_keys.insert(entry.key);
-      callback({entry.key.substr(kActivePrefix.size()), entry.value, entry.revision});
-    }
-    for (const std::string& key : deleted_keys) {
-      active_keys.erase(key);
-      callback({key.substr(kActivePrefix.size()), std::nullopt, changes.revision});
-    }
-  };
-  return store_.WatchPrefix(std::string(kActivePrefix), std::move(handle_changes));
+  if (response->conditions_held) AnnounceWrite(recording, response->revision);
+  co_return kOk;
 }
 
 Task<Result<StoredRecording>> RecordingCatalog::ReadRecording(RecordingId recording_id) {
@@ -223,49 +119,22 @@ Task<Result<StoredRecording>> RecordingCatalog::UpdateRecording(RecordingId reco
   for (int conflict_count = 0; conflict_count < kMaxConflictCount; ++conflict_count) {
     Result<StoredRecording> stored = co_await ReadRecording(recording_id);
     if (!stored) co_return stored;
-    const bool was_active = !stored->record.stop_time && !IsArchivePage(recording_id);
-    const auto meeting_state = GetMeetingState(stored->record);
     RecordingRecord record = stored->record;
     const Result<Change> change = mutation(record);
     if (!change) co_return change.GetError();
     if (*change == Change::kNone) {
       // The repeat of a write whose outcome was unknown conflicts with that write.
-      if (has_sent_write) on_written_(*stored, false);
+      if (has_sent_write) on_written_(*stored);
       co_return stored;
     }
     has_sent_write = true;
-    if (!record.stop_time &&
-        (GetMeetingState(record) != meeting_state || record.meeting_time != stored->record.meeting_time))
-      record.meeting_change_count = std::max(record.meeting_change_count.value_or(0),
-                                             stored->record.meeting_change_count.value_or(0) + 1);
     stored->record = std::move(record);
-    stored->record.UpdateStorageNodes();
-    assign_holders_(recording_id, stored->record);
-
-    const CallId call_id = *ParseCallId(recording_id);
-    const std::string record_key = GetRecordKey(recording_id);
     MetadataTransaction transaction;
-    transaction.conditions = {{record_key, stored->revision}};
-    // The key can be absent again because another update has been archived since.
-    if (stored->page_condition) transaction.conditions.push_back(*stored->page_condition);
-    transaction.writes = {{record_key, EncodeRecord(stored->record)}};
-    const bool is_active = !stored->record.stop_time;
-    const bool affects_controller =
-        was_active && (!is_active || GetMeetingState(stored->record) != meeting_state);
-    if (affects_controller)
-      transaction.writes.push_back(
-          {GetActiveKey(call_id), is_active ? std::optional(recording_id) : std::nullopt});
-    if (was_active && !is_active) {
-      transaction.writes.push_back({GetFenceKey(call_id), ""});
-      if (stored->record.stop_reason == StopReason::kRequested)
-        AddStopMarkerWrites({call_id, *stored->record.stop_time}, transaction);
-    }
+    AddRecordWrite(*stored, transaction);
     const Result<MetadataResponse> response = co_await ExecuteTransaction(transaction, has_unanswered_write);
     if (!response) co_return response.GetError();
     if (response->conditions_held) {
-      stored->revision = response->revision;
-      stored->page_condition.reset();
-      on_written_(*stored, affects_controller);
+      AnnounceWrite(*stored, response->revision);
       co_return stored;
     }
   }
@@ -286,7 +155,7 @@ void RecordingCatalog::AddRecordWrite(StoredRecording& recording, MetadataTransa
 void RecordingCatalog::AnnounceWrite(StoredRecording& recording, Revision revision) {
   recording.revision = revision;
   recording.page_condition.reset();
-  on_written_(recording, false);
+  on_written_(recording);
 }
 
 Task<Result<CatalogRange>> RecordingCatalog::ReadRange(std::string prefix, std::string start_after,

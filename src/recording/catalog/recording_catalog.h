@@ -20,29 +20,6 @@ struct CatalogRange {
   std::map<RecordingId, Error> unreadable_records;
 };
 
-// The latest requested stop among the calls that share a key. Unlike a fence, it excludes automatic stops.
-struct StopMarker {
-  CallId call_id;
-  WallTime time;
-  Revision revision = 0;
-
-  RONDE_SERIALIZE(call_id, time)
-};
-
-using StopMarkers = std::array<StopMarker, 3>;
-
-struct ActiveRecording {
-  std::optional<RecordingId> id;
-  Revision revision = 0;  // Each change up to this one is included.
-  // With FenceAccess::kRead: the condition that the call has had no stop since.
-  std::optional<MetadataCondition> fence;
-  // With FenceAccess::kRead. A stop writes all of them, and other calls rarely share more than one.
-  StopMarkers stop_markers;
-};
-
-// See kStartFencePrefix.
-enum class FenceAccess : uint8_t { kNone, kRead, kWrite };
-
 // The recordings' records: their keys in the metadata store, and else their entries in the archive. A failed
 // transaction is retried for about 2 s, which covers the election of an etcd leader.
 class RecordingCatalog {
@@ -55,9 +32,8 @@ class RecordingCatalog {
   // Reads the first segment of a ledger from one of the nodes.
   using PageFetcher = std::function<Task<Result<Segment>>(const LedgerId&, const std::vector<NodeId>&)>;
 
-  // Runs after each write of a record by this node. `affects_controller` is true if its active key was
-  // written.
-  using WriteObserver = std::function<void(const StoredRecording&, bool affects_controller)>;
+  // Runs after each write of a record by this node.
+  using WriteObserver = std::function<void(const StoredRecording&)>;
 
   // Completes `storage_nodes` before each write of a record.
   using HolderAssigner = std::function<void(const RecordingId&, RecordingRecord&)>;
@@ -80,21 +56,13 @@ class RecordingCatalog {
 
   void SetHolderAssigner(HolderAssigner assign_holders) { assign_holders_ = std::move(assign_holders); }
 
-  // Adds `recording`, and returns its ID. If both are active, it adds nothing and returns the ID of the
-  // call's active recording. It never replaces a record. kConflict means that only `fence` did not hold.
-  Task<Result<RecordingId>> InsertRecording(StoredRecording recording,
-                                            std::optional<MetadataCondition> fence);
-  Task<Result<RecordingId>> InsertRecording(StoredRecording recording) {
-    return InsertRecording(std::move(recording), std::nullopt);
-  }
-  Task<Result<ActiveRecording>> FindActiveRecording(CallId call_id,
-                                                    FenceAccess fence_access = FenceAccess::kNone);
-  Registration WatchActiveRecordings(std::function<void(const RecordingChange&)> callback);
+  // Does nothing if the recording has a key already.
+  Task<Status> InsertRecording(StoredRecording recording);
   // Also returns the tombstone of a deleted recording.
   Task<Result<StoredRecording>> ReadRecording(RecordingId recording_id);
   // Reads at most kMaxBatchSize valid IDs in two transactions. The results are in their order.
   Task<std::vector<Result<StoredRecording>>> ReadRecordings(std::vector<RecordingId> recording_ids);
-  // Applies `mutation` by compare-and-swap. Setting `stop_time` also ends the recording's being active.
+  // Applies `mutation` by compare-and-swap.
   // See `ExecuteTransaction` for `has_unanswered_write`.
   Task<Result<StoredRecording>> UpdateRecording(RecordingId recording_id, Mutation mutation,
                                                 bool* has_unanswered_write = nullptr);

@@ -173,8 +173,7 @@ struct RecordingRecord {
   bool has_failed_repair = false;
   // In a tombstone, it is set until the objects are deleted.
   std::optional<UploadState> upload;
-  // Orders the changes of `armed_time`, `meeting_time` and `pending_stop`, for a restore. Absent after the
-  // stop.
+  // Only release 0.2.1 stored it.
   std::optional<uint32_t> meeting_change_count;
   // When a participant requested the start, which can be long before `start_time`. Absent after the stop.
   std::optional<WallTime> request_time;

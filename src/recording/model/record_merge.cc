@@ -52,15 +52,6 @@ bool MergeStartTimes(const RecordingRecord& copy, RecordingRecord& record) {
   return true;
 }
 
-bool MergeMeetingState(const RecordingRecord& copy, RecordingRecord& record) {
-  if (record.stop_time || copy.meeting_change_count <= record.meeting_change_count) return false;
-  record.armed_time = copy.armed_time;
-  record.meeting_time = copy.meeting_time;
-  record.pending_stop = copy.pending_stop;
-  record.meeting_change_count = copy.meeting_change_count;
-  return true;
-}
-
 // After a restore, a later attempt can have fewer segments than one for which the replicas were dropped.
 bool HasBetterUpload(const RecordingRecord& copy, const RecordingRecord& record) {
   if (!copy.upload->copy || !record.upload->copy) return copy.upload->copy.has_value();
@@ -134,7 +125,6 @@ bool MergeRecord(const RecordingRecord& copy, RecordingRecord& record) {
   }
   for (const WallTime time : marker_times) record.MarkMissingEncoder(time, time);
   for (const NodeId node_id : copy.storage_nodes) has_changed |= record.storage_nodes.insert(node_id).second;
-  has_changed |= MergeMeetingState(copy, record);
   has_changed |= MergeStartTimes(copy, record);
   has_changed |= MergeUpload(copy, record);
   if (copy.deletion_time) record.MarkDeleted(*copy.deletion_time);

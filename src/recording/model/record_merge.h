@@ -5,7 +5,7 @@
 namespace ronde {
 
 // Adds to `record` what only `copy`, another version of it, knows: a stop, a deletion, ledgers, saved
-// segments, an upload and a later state of the meeting. Each of these is only ever added, so an older `copy`
+// segments and an upload. Each of these is only ever added, so an older `copy`
 // changes nothing. Returns true if `record` has changed.
 bool MergeRecord(const RecordingRecord& copy, RecordingRecord& record);
 

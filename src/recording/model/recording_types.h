@@ -97,15 +97,6 @@ struct RecordingSummary {
   std::optional<UploadedCopy> uploaded_copy;
 };
 
-// A call's active recording as of `revision`.
-struct RecordingChange {
-  CallId call_id;
-  std::optional<RecordingId> recording_id;
-  int64_t revision = 0;
-
-  RONDE_SERIALIZE(call_id, recording_id, revision)
-};
-
 // What a running writer reports on each change, and every kWriterStatusInterval.
 struct WriterStatus {
   RecordingId recording_id;

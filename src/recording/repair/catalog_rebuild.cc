@@ -42,7 +42,7 @@ CatalogRebuild::CatalogRebuild(RecordingContext& context, MetadataStore& store, 
                      return FetchSegment(context_, {ledger_id}, nodes);
                    },
                    // Each node checks its recordings once the catalog is complete, and so updates its copies.
-                   [](const StoredRecording&, bool) {})},
+                   [](const StoredRecording&) {})},
       recordings_(recordings),
       read_pacer_(context.scheduler),
       tasks_(context.scheduler) {

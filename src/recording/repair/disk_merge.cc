@@ -47,8 +47,8 @@ Task<Result<StoredRecording>> InsertMissingRecord(RecordingContext& context, Rec
   }
   spdlog::warn("event=recording_restored_from_disk recording_id={}", recording_id);
   context.counters.Increment("recording_records_restored");
-  const Result<RecordingId> inserted_id = co_await context.catalog.InsertRecording(recording);
-  if (!inserted_id) co_return inserted_id.GetError();
+  const Status status = co_await context.catalog.InsertRecording(recording);
+  if (!status) co_return status.GetError();
   co_return co_await context.catalog.ReadRecording(recording_id);
 }
 

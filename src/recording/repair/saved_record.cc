@@ -5,8 +5,8 @@
 #include <algorithm>
 
 #include "cluster/membership/rendezvous_hash.h"
-#include "recording/model/meeting_status.h"
 #include "recording/model/messages.h"
+#include "recording/model/orphaned_call.h"
 #include "recording/repair/ledger_recovery.h"
 
 namespace ronde {

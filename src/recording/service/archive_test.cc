@@ -175,9 +175,8 @@ TEST_F(ArchiveTest, HidesPagesFromClients) {
   AdvanceDays(1);
   const RecordingId page_id = ReadLastPage().id;
   EXPECT_EQ(GetReadError(0, page_id), ErrorCode::kNotFound);
-  EXPECT_FALSE(cluster.CallService<RecordingSummary>(0, &RecordingService::StopRecording, page_id));
-  EXPECT_FALSE(
-      cluster.CallService<RecordingSummary>(0, &RecordingService::StartRecording, CallId(kArchiveCallId)));
+  EXPECT_EQ(cluster.CallService<RecordingSummary>(0, &RecordingService::WaitForStop, page_id).GetError().code,
+            ErrorCode::kNotFound);
   ExpectListing(0, 10, CallId(kArchiveCallId));
   AdvanceDays(100);
   ExpectListing(0, 10);

@@ -18,7 +18,7 @@ class BacklogHolderTest : public testing::Test {
   void StopDuringStorageFault() {
     cluster.GetDisk(2).SetFull(true);
     world.RunFor(15s);
-    for (const RecordingId& id : ids) cluster.GetService(2).StopRecording(id, [](const auto&) {});
+    for (const RecordingId& id : ids) cluster.BeginStop(2, id);
     world.RunFor(1s);
   }
   void ExpectSavedFrames(uint32_t min_frame_count) {

@@ -203,7 +203,7 @@ TEST_F(RecordingHealthTest, RefusedStartCountsDiskErrors) {
   StopAndCheckRecording();
   for (const size_t index : {replicas[0], writer, reader, spare}) cluster.GetDisk(index).SetFull(true);
   world.RunFor(2s);
-  ASSERT_FALSE(cluster.CallService<RecordingSummary>(reader, &RecordingService::StartRecording, "other"));
+  ASSERT_FALSE(cluster.TryStartRecording(reader, "other"));
   EXPECT_GT(cluster.GetCounter("recording_disk_write_errors"), 0);
 }
 

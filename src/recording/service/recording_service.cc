@@ -10,7 +10,6 @@
 #include "recording/repair/replica_client.h"
 #include "recording/repair/zone_rebalancer.h"
 #include "recording/service/recording_control.h"
-#include "recording/service/recording_start.h"
 #include "recording/service/recording_sweeper.h"
 #include "recording/store/disk_probe.h"
 #include "recording/store/scrubber.h"
@@ -68,14 +67,11 @@ struct RecordingService::Components {
     }));
   }
 
-  void AnnounceWrite(const StoredRecording& stored, bool affects_controller) {
+  void AnnounceWrite(const StoredRecording& stored) {
     context.messenger.SendToMany(stored.record.storage_nodes, RecordChangeMessage{stored.id, stored.record});
     // The sweep repeats a deletion that fails.
     if (uploads && stored.record.deletion_time && stored.record.upload)
       tasks.AddTask(uploads->RemoveObjects(stored));
-    if (!affects_controller || !observer.on_changed) return;
-    observer.on_changed({*ParseCallId(stored.id),
-                         stored.record.stop_time ? std::nullopt : std::optional(stored.id), stored.revision});
   }
 
   // Starts `create_task` for a client's `recording_id`, which cannot name a page of the archive.
@@ -121,28 +117,6 @@ Registration RecordingService::SetObserver(RecordingObserver observer) {
   return Registration([this] { components_->observer = {}; });
 }
 
-void RecordingService::ExecuteStartRequest(const StartRequest& request, Callback<RecordingSummary> callback) {
-  RecordingContext& context = components_->context;
-  components_->tasks.AddTask(
-      ronde::StartRecording(context, components_->observer.meeting_queries, request),
-      [&context, callback = std::move(callback)](const Result<StoredRecording>& stored) {
-        if (!stored) return callback(stored.GetError());
-        callback(CreateSummary(stored->id, stored->record, context.membership.GetLiveNodes()));
-      });
-}
-
-void RecordingService::StopRecording(const RecordingId& recording_id, Callback<RecordingSummary> callback) {
-  components_->RunRequest(recording_id, std::move(callback), [&] {
-    return ronde::StopRecording(components_->context, recording_id, StopReason::kRequested);
-  });
-}
-
-void RecordingService::StopCallRecording(const StopRequest& request, Callback<std::monostate> callback,
-                                         std::function<void()> on_stored) {
-  components_->tasks.AddTask(ronde::StopCallRecording(components_->context, request, std::move(on_stored)),
-                             std::move(callback));
-}
-
 void RecordingService::DeleteRecording(const RecordingId& recording_id, Callback<std::monostate> callback) {
   components_->RunRequest(recording_id, std::move(callback),
                           [&] { return ronde::DeleteRecording(components_->context, recording_id); });
@@ -150,7 +124,9 @@ void RecordingService::DeleteRecording(const RecordingId& recording_id, Callback
 
 RecordingCatalog& RecordingService::GetCatalog() { return components_->context.catalog; }
 
-Task<Status> RecordingService::CheckDiskCapacity(RecordingId recording_id) {
+Task<Status> RecordingService::CheckStartPreconditions(RecordingId recording_id) {
+  const Status completeness = co_await GetCatalog().CheckCompleteness();
+  if (!completeness) co_return completeness;
   const Status status = co_await ronde::CheckDiskCapacity(components_->context, std::move(recording_id));
   if (!status) components_->context.counters.Increment("recording_starts_refused");
   co_return status;
@@ -166,33 +142,8 @@ Task<Result<RecordingSummary>> RecordingService::ReadSummary(RecordingId recordi
 }
 
 void RecordingService::WaitForStop(const RecordingId& recording_id, Callback<RecordingSummary> callback) {
-  StopRecording(recording_id, std::move(callback));
-}
-
-void RecordingService::FindActiveRecording(const CallId& call_id,
-                                           Callback<std::optional<RecordingId>> callback) {
-  components_->tasks.AddTask(components_->context.catalog.FindActiveRecording(call_id),
-                             [callback = std::move(callback)](const Result<ActiveRecording>& active) {
-                               if (!active) return callback(active.GetError());
-                               callback(active->id);
-                             });
-}
-
-Task<Result<ActiveRecord>> RecordingService::ReadActiveRecord(CallId call_id) {
-  RecordingContext& context = components_->context;
-  const Result<ActiveRecording> active = co_await context.catalog.FindActiveRecording(call_id);
-  if (!active) co_return active.GetError();
-  if (active->id) {
-    const Result<StoredRecording> stored = co_await context.catalog.ReadRecording(*active->id);
-    if (!stored) co_return stored.GetError();
-    if (!stored->record.stop_time) co_return ActiveRecord{*stored, stored->revision};
-  }
-  co_return ActiveRecord{.revision = active->revision};
-}
-
-Task<Result<StoredRecording>> RecordingService::UpdateRecord(RecordingId recording_id,
-                                                             RecordingCatalog::Mutation mutation) {
-  return components_->context.catalog.UpdateRecording(std::move(recording_id), std::move(mutation));
+  components_->RunRequest(recording_id, std::move(callback),
+                          [&] { return ronde::WaitForStop(components_->context, recording_id); });
 }
 
 Task<Result<RecordingService::LastActivity>> RecordingService::FindLastActivityTime(
@@ -230,10 +181,6 @@ Task<Result<std::optional<WallTime>>> RecordingService::FindWriterActivityTime(R
   if (!stored) co_return stored.GetError();
   const Ledger* last_ledger = stored->record.FindLastCompositeLedger();
   co_return last_ledger != nullptr ? last_ledger->last_activity_time : std::nullopt;
-}
-
-Registration RecordingService::WatchActiveRecordings(std::function<void(const RecordingChange&)> callback) {
-  return components_->context.catalog.WatchActiveRecordings(std::move(callback));
 }
 
 std::unique_ptr<RecordingSink> RecordingService::CreateWriter(const RecordingId& recording_id, Epoch epoch,
@@ -334,7 +281,7 @@ void RecordingService::ReadStoredSegment(const RecordingId& recording_id, uint64
 void RecordingService::ReadSpeech(const RecordingId& recording_id, const SpeechQuery& query,
                                   Callback<SpeechTracks> callback) {
   components_->RunRequest(recording_id, std::move(callback),
-                       [&] { return components_->speech_reader.ReadSpeech(recording_id, query); });
+                          [&] { return components_->speech_reader.ReadSpeech(recording_id, query); });
 }
 
 void RecordingService::VerifyRecording(const RecordingId& recording_id,

@@ -10,14 +10,12 @@
 #include "base/io/scheduler.h"
 #include "media/model/recording_sink.h"
 #include "recording/catalog/recording_catalog.h"
-#include "recording/model/meeting_status.h"
+#include "recording/model/orphaned_call.h"
 #include "recording/model/rebuild_request.h"
 #include "recording/model/recording_types.h"
 #include "recording/model/segment.h"
 #include "recording/model/speech_query.h"
 #include "recording/model/upload_config.h"
-#include "recording/service/recording_control.h"
-#include "recording/service/recording_start.h"
 
 namespace ronde {
 
@@ -47,18 +45,10 @@ struct RecordingEnvironment {
 
 // What the controllers of the calls must learn. Any callback may be null.
 struct RecordingObserver {
-  // This node has made the change durable.
-  std::function<void(const RecordingChange&)> on_changed;
   // Of a writer on this node.
   std::function<void(const WriterStatus&)> on_writer_status;
   // This node has uploaded the recording. It repeats the call until the last argument gets a success.
   std::function<void(const RecordingId&, const UploadedCopy&, std::function<void(Status)>)> on_uploaded;
-  MeetingQueries meeting_queries;
-};
-
-struct ActiveRecord {
-  std::optional<StoredRecording> recording;
-  Revision revision = 0;  // Each RecordingChange up to this one is included.
 };
 
 // One node's part in recording: it writes ledgers, stores and repairs replicas, and answers for any
@@ -80,48 +70,27 @@ class RecordingService {
   // There is one observer at a time. The registration must not outlive the service.
   Registration SetObserver(RecordingObserver observer);
 
-  // Has the call's current meeting recorded, or its next one if it is empty. Returns the recording that is
-  // active already, unless its meeting is over. kResourceExhausted means that too few disks accept writes.
-  // kConflict means that a later stop or end has cancelled the request.
-  void ExecuteStartRequest(const StartRequest& request, Callback<RecordingSummary> callback);
-  void StartRecording(const CallId& call_id, Callback<RecordingSummary> callback) {
-    ExecuteStartRequest({call_id}, std::move(callback));
-  }
-  // Returns once the last frames are saved and every ledger is closed, also if the writer has failed. If
-  // that takes longer than 10 s, the state is kStopping and the replicas complete it later. Idempotent.
-  void StopRecording(const RecordingId& recording_id, Callback<RecordingSummary> callback);
-  // The same for the call's active recording, if it has one. `on_stored` runs if a stop is stored, before the
-  // wait for the last frames.
-  void StopCallRecording(const StopRequest& request, Callback<std::monostate> callback,
-                         std::function<void()> on_stored = {});
   // Deletes a recording that is no longer active. Replicas that are down delete their copy on return.
   void DeleteRecording(const RecordingId& recording_id, Callback<std::monostate> callback);
 
   // A recording starts and stops in a transaction of its call, which uses these.
   RecordingCatalog& GetCatalog();
-  // Fails with kResourceExhausted if too few disks accept writes.
-  Task<Status> CheckDiskCapacity(RecordingId recording_id);
+  // Fails with kUnavailable while the catalog is incomplete, and with kResourceExhausted if too few disks
+  // accept writes.
+  Task<Status> CheckStartPreconditions(RecordingId recording_id);
   // Reads only the record.
   Task<Result<RecordingSummary>> ReadSummary(RecordingId recording_id);
   // For a stopped recording. Returns once the last frames are saved and every ledger is closed, also if the
   // writer has failed. After 10 s, the state is kStopping and the replicas complete it later.
   void WaitForStop(const RecordingId& recording_id, Callback<RecordingSummary> callback);
 
-  // One metadata read.
-  void FindActiveRecording(const CallId& call_id, Callback<std::optional<RecordingId>> callback);
-
   // For the controller of the call. The tasks must not outlive the service.
-  Task<Result<ActiveRecord>> ReadActiveRecord(CallId call_id);
-  Task<Result<StoredRecording>> UpdateRecord(RecordingId recording_id, RecordingCatalog::Mutation mutation);
   struct LastActivity {
     WallTime time;
     bool is_lower_bound = false;  // Later segments may be on nodes that do not answer.
   };
   // Returns the latest time at which the recording is known to have had participants.
   Task<Result<LastActivity>> FindLastActivityTime(RecordingId recording_id);
-  // Reports the active recordings of all calls, and then each change. The registration must not outlive the
-  // service.
-  Registration WatchActiveRecordings(std::function<void(const RecordingChange&)> callback);
 
   // Starts a ledger under the composite's `epoch`, and recovers the ledgers of earlier writers in the
   // background. `request_keyframe` is called only from inside `RecordingSink::WriteFrame`. The sink may

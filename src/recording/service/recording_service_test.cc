@@ -42,10 +42,10 @@ TEST_F(RecordingServiceTest, WritesNoMetadataPerSegment) {
       world.GetMetadataService().ReadRange({.key = "recordings/", .is_prefix = true}).at(0).value.size(), 98);
 }
 
-TEST_F(RecordingServiceTest, StartReturnsActiveRecordingUntilItIsStopped) {
-  EXPECT_EQ(cluster.StartRecording(1), id);
-  cluster.StopRecording(1, id);
-  EXPECT_NE(cluster.StartRecording(1), id);
+TEST_F(RecordingServiceTest, WaitForStopDoesNotStopActiveRecording) {
+  EXPECT_EQ(cluster.CallService<RecordingSummary>(1, &RecordingService::WaitForStop, id).GetError().code,
+            ErrorCode::kConflict);
+  EXPECT_EQ(cluster.GetTimeline(1, id).summary.state, RecordingState::kRecording);
 }
 
 TEST_F(RecordingServiceTest, PlannedHandoverLosesNoFrame) {

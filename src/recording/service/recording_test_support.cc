@@ -5,6 +5,7 @@
 #include "base/fixed_layout.h"
 #include "base/hash.h"
 #include "base/serialization.h"
+#include "testing/recording_lifecycle.h"
 
 namespace ronde {
 namespace {
@@ -98,6 +99,7 @@ uint64_t RecordingCluster::GetCounter(std::string_view name) {
 
 void RecordingCluster::CrashNode(size_t index) {
   GetNode(index).host.Crash();
+  stops_.erase(index);
   services_[index].reset();
   StopEncoders(index);
   cluster_.CrashNode(index);
@@ -173,13 +175,33 @@ TestEncoder& RecordingCluster::StartEncoder(size_t index, const RecordingId& rec
       ->second;
 }
 
+template <typename T>
+Result<T> RecordingCluster::RunTask(size_t index, Task<Result<T>> task) {
+  std::optional<Result<T>> result;
+  TaskSet tasks(GetNode(index).host);
+  tasks.AddTask(std::move(task), [&](Result<T> value) { result = std::move(value); });
+  if (world_.RunUntil([&] { return result.has_value(); }, 300s)) return *result;
+  return Error{ErrorCode::kTimeout, "the task did not finish"};
+}
+
+Result<RecordingId> RecordingCluster::TryStartRecording(size_t index, const CallId& call_id) {
+  return RunTask(index, simulation::StartRecordingWithoutCall(GetService(index), call_id));
+}
+
+Result<RecordingSummary> RecordingCluster::TryStopRecording(size_t index, const RecordingId& recording_id) {
+  return RunTask(index, simulation::StopRecordingWithoutCall(GetService(index), recording_id));
+}
+
+void RecordingCluster::BeginStop(size_t index, const RecordingId& recording_id) {
+  stops_.emplace(index, simulation::StopRecordingWithoutCall(GetService(index), recording_id));
+}
+
 RecordingId RecordingCluster::StartRecording(size_t index, const CallId& call_id) {
-  return RequireValue(CallService<RecordingSummary>(index, &RecordingService::StartRecording, call_id)).id;
+  return RequireValue(TryStartRecording(index, call_id));
 }
 
 RecordingState RecordingCluster::StopRecording(size_t index, const RecordingId& recording_id) {
-  return RequireValue(CallService<RecordingSummary>(index, &RecordingService::StopRecording, recording_id))
-      .state;
+  return RequireValue(TryStopRecording(index, recording_id)).state;
 }
 
 void RecordingCluster::EditRecord(const RecordingId& recording_id,

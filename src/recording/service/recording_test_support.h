@@ -86,6 +86,10 @@ class RecordingCluster {
     if (world_.RunUntil([&] { return result->has_value(); }, 300s)) return **result;
     return Error{ErrorCode::kTimeout, "the service did not call back"};
   }
+  Result<RecordingId> TryStartRecording(size_t index, const CallId& call_id);
+  Result<RecordingSummary> TryStopRecording(size_t index, const RecordingId& recording_id);
+  // Does not run the world.
+  void BeginStop(size_t index, const RecordingId& recording_id);
   // These abort unless the operation succeeds.
   RecordingId StartRecording(size_t index, const CallId& call_id = "call");
   RecordingState StopRecording(size_t index, const RecordingId& recording_id);
@@ -101,6 +105,8 @@ class RecordingCluster {
 
  private:
   void StartService(size_t index);
+  template <typename T>
+  Result<T> RunTask(size_t index, Task<Result<T>> task);
 
   const std::optional<TimeDelta> retention_;
   const std::optional<UploadConfig> upload_;
@@ -109,7 +115,8 @@ class RecordingCluster {
   simulation::SimulatedBucket bucket_;
   std::deque<simulation::SimulatedObjectStore> object_stores_;
   std::vector<std::unique_ptr<RecordingService>> services_;
-  std::multimap<size_t, TestEncoder> encoders_;  // By node index.
+  std::multimap<size_t, Task<Result<RecordingSummary>>> stops_;  // By node index.
+  std::multimap<size_t, TestEncoder> encoders_;                  // By node index.
   uint64_t last_epoch_ = 0;
 };
 

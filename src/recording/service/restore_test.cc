@@ -110,11 +110,11 @@ TEST_F(RestoreTest, RequestsAreUnavailableUntilTheCatalogIsCompleted) {
   for (const TimeDelta delay : std::array<TimeDelta, 2>{0s, 15min}) {
     world.RunFor(delay);
     expect_unavailable(ListRecordings());
-    expect_unavailable(CallService<RecordingSummary>(&RecordingService::StartRecording, CallId("call")));
+    expect_unavailable(cluster.TryStartRecording(0, "call"));
     for (const RecordingId& id : {deleted_id, kept.summary.id, unknown_id}) {
       expect_unavailable(GetTimeline(id));
       expect_unavailable(CallService<Bytes>(&RecordingService::ReadSegment, id, uint64_t{0}));
-      expect_unavailable(CallService<RecordingSummary>(&RecordingService::StopRecording, id));
+      expect_unavailable(CallService<RecordingSummary>(&RecordingService::WaitForStop, id));
       expect_unavailable(CallService<std::monostate>(&RecordingService::DeleteRecording, id));
     }
   }
@@ -214,10 +214,9 @@ TEST_F(RestoreTest, StopsActiveRecordingsAndKeepsTheirSavedSegments) {
     cluster.StartEncoder(1, id);
     world.RunFor(5s);
     EXPECT_EQ(GetTimeline(id)->segments.size(), timeline.segments.size());
-    EXPECT_NE(cluster.StartRecording(0, *ParseCallId(id)), id);
   }
   ExpectStoppedByRestore(waiting_id);
-  EXPECT_THAT(GetTimeline(waiting_id)->gaps, IsEmpty());
+  EXPECT_THAT(GetGapReasons(*GetTimeline(waiting_id)), ElementsAre(GapReason::kNoVideo));
 }
 
 TEST_F(RestoreTest, StopsRecordingWhoseNodesAreAllDeclaredLost) {
@@ -444,7 +443,7 @@ TEST_F(RestoreTest, WaitForMeetingDoesNotBecomeGap) {
     const RecordingId id = cluster.StartRecording(0);
     backup = cluster.SaveBackup();
     world.RunFor(15s);
-    const auto update = cluster.GetService(0).UpdateRecord(id, [&](RecordingRecord& record) {
+    const auto update = cluster.GetService(0).GetCatalog().UpdateRecording(id, [&](RecordingRecord& record) {
       record.*member = cluster.GetNode(0).host.GetWallTime();
       return RecordingCatalog::Change::kWrite;
     });
@@ -558,7 +557,7 @@ TEST(UploadRestoreTest, UploadsLedgerThatReturnsAfterReplicasWereDropped) {
     record.SetStopTime(cluster.GetNode(0).host.GetWallTime(), StopReason::kCatalogRestored);
   });
   world.RunFor(100ms);
-  const auto update = cluster.GetService(0).UpdateRecord(
+  const auto update = cluster.GetService(0).GetCatalog().UpdateRecording(
       id, [](RecordingRecord&) { return RecordingCatalog::Change::kWrite; });
   world.RunFor(20s);
   const RecordingTimeline timeline = cluster.GetTimeline(0, id);
