@@ -162,6 +162,18 @@ TEST_F(CommittedSessionTest, SessionEndsAfterTheLossOfAllNodesWithTheirDisks) {
                                             "participant.left alice timeout", "call.ended empty"));
 }
 
+TEST_F(CommittedSessionTest, RecordingThatWaitsIsBoundByAResumeAfterTheTimeout) {
+  ScriptedParticipant& alice = Join("alice", 0);
+  alice.CloseConnection();
+  world_.RunFor(30s);
+  const std::string recording_id(
+      RequestJson("POST", "/v1/recordings", R"({"call_id": "call"})").at("recording_id").as_string());
+  alice.Connect(1);
+  world_.RunFor(15s);
+  EXPECT_EQ(alice.FindLastMessage("call").at("recording"), true);
+  EXPECT_EQ(RequestJson("GET", "/v1/recordings/" + recording_id).at("state"), "recording");
+}
+
 // The parameter is the time between two steps of each test: the removal or the restart, and the next fault.
 class RemovalInOutageTest : public CommittedSessionTest, public testing::WithParamInterface<TimeDelta> {};
 
