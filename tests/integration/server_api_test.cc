@@ -226,7 +226,8 @@ TEST_F(ServerApiTest, RemovalSurvivesFailoverAndRestartOfEveryNode) {
   events_.clear();
   ExpectRefusal(bob, "removed");
   world_.RunFor(1s);
-  EXPECT_THAT(events_, testing::IsEmpty());
+  // Alice's session has outlasted the nodes.
+  EXPECT_THAT(ListField(json::array(events_.begin(), events_.end()), "type"), ElementsAre("call.recovered"));
   RequestJson("POST", "/v1/calls/call/participants/bob/readmit");
   Join("bob", api_node_index_);
 }
