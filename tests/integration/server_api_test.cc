@@ -73,6 +73,21 @@ TEST_F(ServerApiTest, RefusesAWhipOfferOfAnotherContentType) {
               415);
 }
 
+TEST_F(ServerApiTest, RefusesAWhepOfferThatCanPlayNoneOfTheVideo) {
+  DialRoom(0);
+  const DtlsContext dtls_context;
+  for (const auto& [codec, expected_status] :
+       {std::pair(Codec::kAv1, 400), {Codec::kVp8, 201}, {Codec::kH264, 201}}) {
+    const ClientOffer offer(client_host_, dtls_context,
+                            {{MediaKind::kVideo, TrackDirection::kReceive, {codec}}});
+    const std::string token = CreateJoinToken(
+        {.call_id = "call", .identity = "player", .expiry_time = client_host_.GetWallTime() + 1h},
+        cluster_.GetEndpoints().keys.token_key);
+    EXPECT_EQ(SendRequest({"POST", "/v1/whep", "Bearer " + token, offer.GetSdp(), "application/sdp"}).status,
+              expected_status);
+  }
+}
+
 TEST_F(ServerApiTest, DocumentDescribesEveryRouteAndResponse) {
   std::set<std::string> routes;
   for (const std::string& route : cluster_.GetNode(0).ListRoutes()) {

@@ -47,7 +47,7 @@ void CallAudio::ApplySettings(const CallSettings& settings, const CallState& sta
     return settings.FindEviction(**entry) ||
            settings.GetMutedKinds((*entry)->identity).contains(SourceKind::kMicrophone);
   };
-  for (auto& [codec, mixer] : mixers_) mixer.DiscardBuffers(should_discard);
+  for (auto& [format, mixer] : mixers_) mixer.DiscardBuffers(should_discard);
 }
 
 void CallAudio::PublishPacket(const std::string& identity, const std::shared_ptr<Frame>& packet) {
@@ -83,10 +83,13 @@ Registration CallAudio::AddListener(ParticipantId participant_id, MediaConnectio
 
 Registration CallAudio::AddMixListener(const Listener& listener) {
   const int track_index = listener.track_indexes.front();
-  const Codec codec = listener.connection.GetParameters().tracks[track_index].formats.front().codec;
-  AudioMixer& mixer =
-      mixers_.try_emplace(codec, context_.scheduler, context_.counters, codec, context_.mix_observer)
-          .first->second;
+  const PayloadFormat& format = listener.connection.GetParameters().tracks[track_index].formats.front();
+  const Codec codec = format.codec;
+  const int channel_count = format.is_stereo ? 2 : 1;
+  AudioMixer& mixer = mixers_
+                          .try_emplace({codec, channel_count}, context_.scheduler, context_.counters, codec,
+                                       context_.mix_observer, AudioMixer::kMaxLiveDelay, channel_count)
+                          .first->second;
   return mixer.AddListener(listener.participant_id, [&connection = listener.connection, track_index,
                                                      codec](const MixOutput& output) {
     const int64_t ticks = ConvertToRtpTicks(output.time.time_since_epoch(), GetRtpClockRate(codec));
@@ -106,7 +109,7 @@ void CallAudio::DistributePacket(const FramePointer& packet) {
   for (size_t index = 0; index < listener_selectors_.size(); ++index)
     assignments[index] = listener_selectors_[index].AssignPacket(*packet, now);
 
-  for (auto& [codec, mixer] : mixers_) mixer.AddPacket(packet);
+  for (auto& [format, mixer] : mixers_) mixer.AddPacket(packet);
   // A client finds the FEC in the next packet by itself, unless this one fills the hole.
   if (IsLossPacket(packet->payload)) return;
   for (const auto& [listener_id, listener] : listeners_) {

@@ -63,7 +63,8 @@ class CallAudio {
   AudioSelector local_selector_;
   // Element i serves the listeners that have i + 2 slots.
   std::vector<AudioSelector> listener_selectors_;
-  std::map<Codec, AudioMixer> mixers_;
+  // By codec and channel count.
+  std::map<std::pair<Codec, int>, AudioMixer> mixers_;
   // Keyed in order of registration.
   std::map<uint64_t, Listener> listeners_;
   uint64_t next_listener_id_ = 0;

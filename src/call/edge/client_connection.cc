@@ -153,7 +153,8 @@ Status ClientConnection::AdmitLoad(const JoinRequest& join) {
 }
 
 Status ClientConnection::PrepareSession(const JoinRequest& join) {
-  Result<AnsweredOffer> answered = host_.transport.AnswerOffer(join.sdp, join.has_video_orientation);
+  Result<AnsweredOffer> answered =
+      host_.transport.AnswerOffer(join.sdp, join.has_video_orientation, !join.has_signalling_connection);
   if (!answered) return answered.GetError();
   PreparedOffer offer{*std::move(answered)};
   for (const SourceDeclaration& declaration : join.sources) {

@@ -168,6 +168,12 @@ Result<SipDescription> RoomMedia::CreateLocalDescription(const SipDescription& r
   for (const MediaKind kind : kMediaKinds) {
     const std::optional<SipStream>& remote_stream = remote.streams[kind];
     if (!remote_stream) continue;
+    // An answer must have the address family of the offer (RFC 6157, section 4.1).
+    if (const SocketAddress& address = remote_stream->rtp_address;
+        address.port != 0 && address.IsIpv4() != context_.network.listeners.address.IsIpv4()) {
+      return Error{ErrorCode::kInvalidArgument,
+                   fmt::format("c={} has another address family than this node", address.FormatIp())};
+    }
     SipStream& stream = local.streams[kind].emplace(*remote_stream);
     std::swap(stream.is_sending, stream.is_receiving);
     if (stream.crypto) stream.crypto = SelectLocalCrypto(kind, *remote_stream, role);

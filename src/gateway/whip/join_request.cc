@@ -6,6 +6,7 @@
 #include <boost/algorithm/string/replace.hpp>
 #include <ranges>
 
+#include "call/edge/join_request.h"
 #include "rtc/sdp/sdp_document.h"
 #include "rtc/sdp/session_description.h"
 
@@ -82,6 +83,28 @@ Result<std::vector<TrackParameters>> ParseTracks(std::string_view sdp, TrackDire
   return tracks;
 }
 
+// Fails if a section could never receive anything.
+Status CheckReceiveSlots(const std::vector<TrackParameters>& tracks, ViewLayout layout) {
+  const size_t audio_count = std::ranges::count(tracks, MediaKind::kAudio, &TrackParameters::kind);
+  if (audio_count > kMaxAudioReceiveSlots || tracks.size() - audio_count > kMaxVideoReceiveSlots) {
+    return MakeSdpError(fmt::format("expected at most {} audio sections and {} video sections",
+                                    kMaxAudioReceiveSlots, kMaxVideoReceiveSlots));
+  }
+  for (const TrackParameters& track : tracks) {
+    if (track.kind != MediaKind::kVideo) continue;
+    if (layout == ViewLayout::kManual)
+      return Error{ErrorCode::kInvalidArgument,
+                   "layout=manual shows no video, because WHEP cannot select sources"};
+    if (layout == ViewLayout::kComposite &&
+        std::ranges::count(track.formats, Codec::kH264, &PayloadFormat::codec) == 0) {
+      return MakeSdpError(
+          fmt::format("section mid={} needs H.264 with packetization-mode=1 for layout=composite",
+                      QuoteSdpText(track.mid)));
+    }
+  }
+  return kOk;
+}
+
 }  // namespace
 
 Result<JoinRequest> CreateWhipJoinRequest(const ApiRequest& request) {
@@ -107,13 +130,15 @@ Result<JoinRequest> CreateWhepJoinRequest(const ApiRequest& request) {
   if (!parameters) return parameters.GetError();
   // Players may offer sendrecv, which the edge would take for a source.
   const std::string sdp = boost::ireplace_all_copy(request.body, "a=sendrecv", "a=recvonly");
-  if (const auto tracks = ParseTracks(sdp, TrackDirection::kReceive); !tracks) return tracks.GetError();
+  const auto tracks = ParseTracks(sdp, TrackDirection::kReceive);
+  if (!tracks) return tracks.GetError();
   const std::optional<ViewLayout> layout = ParseViewLayout(boost::to_lower_copy(parameters->at("layout")));
   if (!layout) {
     return Error{ErrorCode::kInvalidArgument,
                  fmt::format("query parameter layout={:?}: expected one of {}", parameters->at("layout"),
                              fmt::join(kViewLayoutNames, ", "))};
   }
+  if (const Status status = CheckReceiveSlots(*tracks, *layout); !status) return status.GetError();
   return JoinRequest{.token = request.bearer_credential, .sdp = sdp, .view = {*layout}};
 }
 

@@ -3,6 +3,8 @@
 #include <fmt/ranges.h>
 #include <gmock/gmock.h>
 
+#include <boost/algorithm/string/replace.hpp>
+
 namespace ronde {
 namespace {
 
@@ -49,6 +51,16 @@ TEST(JoinRequestTest, RefusesWholeOfferWithUnusableSection) {
               HasSubstr("must be sendonly"));
   EXPECT_THAT(CreateWhepJoinRequest({.body = CreateOffer("sendonly")}).GetError().message,
               HasSubstr("must be recvonly"));
+}
+
+TEST(JoinRequestTest, RefusesPlayerWhoseLayoutCannotFillItsVideoSection) {
+  const std::string offer = boost::replace_all_copy(CreateOffer("recvonly"), "H264", "VP8");
+  EXPECT_TRUE(CreateWhepJoinRequest({.body = offer}));
+  for (const auto& [layout, cause] : {std::pair("composite", "needs H.264"), {"manual", "shows no video"}}) {
+    EXPECT_THAT(
+        CreateWhepJoinRequest({.query_parameters = {{"layout", layout}}, .body = offer}).GetError().message,
+        HasSubstr(cause));
+  }
 }
 
 TEST(JoinRequestTest, NamesInvalidQueryParameter) {

@@ -14,8 +14,10 @@ class WhipService {
   using ConnectionAcceptor = std::function<ClientConnection&(const ClientConnection::ObserverFactory&)>;
 
   // The service must outlive the connections that `accept_connection` returns.
-  WhipService(std::string public_url, ConnectionAcceptor accept_connection)
-      : public_url_(std::move(public_url)), accept_connection_(std::move(accept_connection)) {}
+  WhipService(Scheduler& scheduler, std::string public_url, ConnectionAcceptor accept_connection)
+      : scheduler_(scheduler),
+        public_url_(std::move(public_url)),
+        accept_connection_(std::move(accept_connection)) {}
   WhipService(const WhipService&) = delete;
   WhipService& operator=(const WhipService&) = delete;
 
@@ -30,6 +32,7 @@ class WhipService {
   HttpResponse DescribeSession(const std::string& session_id) const;
   HttpResponse EndSession(const std::string& session_id);
 
+  Scheduler& scheduler_;
   const std::string public_url_;
   const ConnectionAcceptor accept_connection_;
   // The ID is random, and is the credential for ending the session: the join token may have expired by then.

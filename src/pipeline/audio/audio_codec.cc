@@ -14,7 +14,8 @@
 namespace ronde {
 namespace {
 
-// Of a constant-bitrate packet: 32 kbps, the rate that the bandwidth budget reserves for a speaker.
+// Per channel of a constant-bitrate packet: 32 kbps, the rate that the bandwidth budget reserves for a
+// speaker.
 constexpr size_t kOpusPacketSize = 80;
 // From 0 to 10. 10 doubles the CPU time of an encode, and 0 saves a third: see journal/audio_mixing.md.
 constexpr int kOpusComplexity = 3;
@@ -74,8 +75,10 @@ struct StateDeleter {
 
 class OpusPacketDecoder : public AudioDecoder {
  public:
-  explicit OpusPacketDecoder(int sample_rate)
-      : state_(opus_decoder_create(sample_rate, 1, nullptr)), concealer_(sample_rate, kSilkRecoveryDuration) {
+  OpusPacketDecoder(int sample_rate, int channel_count)
+      : channel_count_(channel_count),
+        state_(opus_decoder_create(sample_rate, channel_count, nullptr)),
+        concealer_(sample_rate, kSilkRecoveryDuration, channel_count) {
     RONDE_CHECK(state_);
   }
 
@@ -84,7 +87,7 @@ class OpusPacketDecoder : public AudioDecoder {
     const auto size = static_cast<opus_int32>(payload.size());
     const int sample_count = opus_decoder_get_nb_samples(state_.get(), payload.data(), size);
     if (sample_count <= 0) return {};
-    Samples samples(sample_count);
+    Samples samples(static_cast<size_t>(sample_count) * channel_count_);
     const std::optional<ByteView> next_payload = ParseLossPacket(payload);
     const bool uses_fec = next_payload && !next_payload->empty();
     if (uses_fec) payload = *next_payload;
@@ -104,6 +107,7 @@ class OpusPacketDecoder : public AudioDecoder {
   }
 
  private:
+  const int channel_count_;
   const std::unique_ptr<OpusDecoder, StateDeleter<opus_decoder_destroy>> state_;
   PitchConcealer concealer_;
 };
@@ -111,9 +115,11 @@ class OpusPacketDecoder : public AudioDecoder {
 // The low-delay application uses only the CELT layer, which encodes several times faster than SILK.
 class OpusPacketEncoder : public AudioEncoder {
  public:
-  OpusPacketEncoder(int sample_rate, size_t packet_size)
+  OpusPacketEncoder(int sample_rate, size_t packet_size, int channel_count = 1)
       : packet_size_(packet_size),
-        state_(opus_encoder_create(sample_rate, 1, OPUS_APPLICATION_RESTRICTED_LOWDELAY, nullptr)) {
+        channel_count_(channel_count),
+        state_(
+            opus_encoder_create(sample_rate, channel_count, OPUS_APPLICATION_RESTRICTED_LOWDELAY, nullptr)) {
     RONDE_CHECK(state_);
     opus_encoder_ctl(state_.get(), OPUS_SET_COMPLEXITY(kOpusComplexity));
     opus_encoder_ctl(state_.get(), OPUS_SET_VBR(0));
@@ -124,8 +130,9 @@ class OpusPacketEncoder : public AudioEncoder {
 
   Bytes EncodePacket(SampleView samples) override {
     Bytes payload(packet_size_);
-    const int size = opus_encode(state_.get(), samples.data(), static_cast<int>(samples.size()),
-                                 payload.data(), static_cast<opus_int32>(packet_size_));
+    const int size =
+        opus_encode(state_.get(), samples.data(), static_cast<int>(samples.size()) / channel_count_,
+                    payload.data(), static_cast<opus_int32>(packet_size_));
     RONDE_CHECK(size > 0);
     opus_encoder_ctl(state_.get(), OPUS_SET_PREDICTION_DISABLED(0));
     payload.resize(size);
@@ -134,6 +141,7 @@ class OpusPacketEncoder : public AudioEncoder {
 
  private:
   const size_t packet_size_;
+  const int channel_count_;
   const std::unique_ptr<OpusEncoder, StateDeleter<opus_encoder_destroy>> state_;
 };
 
@@ -253,11 +261,15 @@ Bytes CreateLossPacket(ByteView next_payload, bool is_adjacent) {
   return payload;
 }
 
+bool IsStereoPacket(ByteView opus_payload) {
+  return !opus_payload.empty() && opus_packet_get_nb_channels(opus_payload.data()) == 2;
+}
+
 bool IsLossPacket(ByteView payload) { return ParseLossPacket(payload).has_value(); }
 
-std::unique_ptr<AudioDecoder> CreateAudioDecoder(Codec codec, int sample_rate) {
-  if (codec == Codec::kOpus) return std::make_unique<OpusPacketDecoder>(sample_rate);
-  RONDE_CHECK(IsAudioCodec(codec) && sample_rate == GetSampleRate(codec));
+std::unique_ptr<AudioDecoder> CreateAudioDecoder(Codec codec, int sample_rate, int channel_count) {
+  if (codec == Codec::kOpus) return std::make_unique<OpusPacketDecoder>(sample_rate, channel_count);
+  RONDE_CHECK(IsAudioCodec(codec) && sample_rate == GetSampleRate(codec) && channel_count == 1);
   if (codec == Codec::kG722) return std::make_unique<G722Decoder>();
   return std::make_unique<G711Codec>(codec);
 }
@@ -266,9 +278,10 @@ std::unique_ptr<AudioEncoder> CreateOpusEncoder(int sample_rate, size_t packet_s
   return std::make_unique<OpusPacketEncoder>(sample_rate, packet_size);
 }
 
-std::unique_ptr<AudioEncoder> CreateAudioEncoder(Codec codec, int sample_rate) {
-  if (codec == Codec::kOpus) return CreateOpusEncoder(sample_rate, kOpusPacketSize);
-  RONDE_CHECK(IsAudioCodec(codec) && sample_rate == GetSampleRate(codec));
+std::unique_ptr<AudioEncoder> CreateAudioEncoder(Codec codec, int sample_rate, int channel_count) {
+  if (codec == Codec::kOpus)
+    return std::make_unique<OpusPacketEncoder>(sample_rate, kOpusPacketSize * channel_count, channel_count);
+  RONDE_CHECK(IsAudioCodec(codec) && sample_rate == GetSampleRate(codec) && channel_count == 1);
   if (codec == Codec::kG722) return std::make_unique<G722Encoder>();
   return std::make_unique<G711Codec>(codec);
 }

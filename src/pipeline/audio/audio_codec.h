@@ -10,7 +10,7 @@
 
 namespace ronde {
 
-// Mono, linear.
+// Linear. Mono, unless a `channel_count` of two interleaves them.
 using Samples = std::vector<int16_t>;
 using SampleView = std::span<const int16_t>;
 
@@ -30,6 +30,7 @@ std::optional<TimeDelta> GetOpusDuration(ByteView payload);
 // duration. It has no frame data, so any decoder conceals it (RFC 6716, section 3.2.1). If `is_adjacent`, its
 // padding holds `next_payload`, from whose in-band FEC an `AudioDecoder` recovers the audio.
 Bytes CreateLossPacket(ByteView next_payload, bool is_adjacent);
+bool IsStereoPacket(ByteView opus_payload);
 bool IsLossPacket(ByteView payload);
 
 class AudioDecoder {
@@ -50,9 +51,10 @@ class AudioEncoder {
   virtual std::unique_ptr<AudioEncoder> CloneState() const { return nullptr; }
 };
 
-// `codec` is an audio codec. `sample_rate` is `GetSampleRate` of it or, for Opus, of any audio codec.
-std::unique_ptr<AudioDecoder> CreateAudioDecoder(Codec codec, int sample_rate);
-std::unique_ptr<AudioEncoder> CreateAudioEncoder(Codec codec, int sample_rate);
+// `codec` is an audio codec. `sample_rate` is `GetSampleRate` of it or, for Opus, of any audio codec. Only
+// Opus can have two channels.
+std::unique_ptr<AudioDecoder> CreateAudioDecoder(Codec codec, int sample_rate, int channel_count = 1);
+std::unique_ptr<AudioEncoder> CreateAudioEncoder(Codec codec, int sample_rate, int channel_count = 1);
 // Every packet has `packet_size` bytes.
 std::unique_ptr<AudioEncoder> CreateOpusEncoder(int sample_rate, size_t packet_size);
 

@@ -33,6 +33,7 @@ AudioIngress::AudioIngress(const Scheduler& scheduler, Counters& counters, Packe
 
 void AudioIngress::AddPacket(const std::shared_ptr<Frame>& packet, bool has_audio_level,
                              int lost_packet_count) {
+  if (packet->codec == Codec::kOpus && IsStereoPacket(packet->payload)) opus_channel_count_ = 2;
   if (lost_packet_count > 0) ReplaceLostPackets(*packet, has_audio_level, lost_packet_count);
   const TimeDelta duration = GetDuration(*packet);
   if (!AdmitAudio(duration)) return counters_.Increment("audio_rate_limited_packets");
@@ -86,9 +87,10 @@ bool AudioIngress::AdmitAudio(TimeDelta duration) {
 }
 
 AudioDecoder& AudioIngress::SelectDecoder(Codec codec, int sample_rate) {
-  if (const std::pair format(codec, sample_rate); format != format_) {
+  const int channel_count = codec == Codec::kOpus ? opus_channel_count_ : 1;
+  if (const std::tuple format(codec, sample_rate, channel_count); format != format_) {
     format_ = format;
-    decoder_ = CreateAudioDecoder(codec, sample_rate);
+    decoder_ = CreateAudioDecoder(codec, sample_rate, channel_count);
     encoder_.reset();
     pending_samples_.clear();
   }
@@ -102,18 +104,18 @@ Samples AudioIngress::DecodePacket(const Frame& packet, int sample_rate) {
 }
 
 void AudioIngress::EncodeSamples(const Frame& packet, SampleView samples) {
-  const int sample_rate = GetSampleRate(packet.codec);
+  const auto [codec, sample_rate, channel_count] = format_;
   if (samples.empty()) return;
-  if (!encoder_) encoder_ = CreateAudioEncoder(Codec::kOpus, sample_rate);
+  if (!encoder_) encoder_ = CreateAudioEncoder(Codec::kOpus, sample_rate, channel_count);
 
-  const CaptureTime start_time =
-      packet.position.capture_time - TimeDelta(1s) * std::ssize(pending_samples_) / sample_rate;
+  const CaptureTime start_time = packet.position.capture_time -
+                                 TimeDelta(1s) * std::ssize(pending_samples_) / channel_count / sample_rate;
   const bool is_contiguous = std::chrono::abs(start_time - pending_time_) < kAudioPacketDuration / 2;
   if (!is_contiguous) pending_samples_.clear();
   pending_time_ = is_contiguous ? start_time : packet.position.capture_time;
   pending_samples_.insert(pending_samples_.end(), samples.begin(), samples.end());
 
-  const size_t sample_count = GetPacketSampleCount(sample_rate);
+  const size_t sample_count = GetPacketSampleCount(sample_rate) * channel_count;
   SampleView remaining = pending_samples_;
   for (; remaining.size() >= sample_count; remaining = remaining.subspan(sample_count)) {
     auto output = std::make_shared<Frame>(packet);

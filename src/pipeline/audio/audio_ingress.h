@@ -36,8 +36,10 @@ class AudioIngress {
   const Scheduler& scheduler_;
   Counters& counters_;
   const PacketCallback on_packet_;
-  // The codec and the rate that `decoder_`, `encoder_` and `pending_samples_` are for.
-  std::pair<Codec, int> format_{};
+  // Two from the first stereo packet on.
+  int opus_channel_count_ = 1;
+  // The codec, the rate and the channel count that `decoder_`, `encoder_` and `pending_samples_` are for.
+  std::tuple<Codec, int, int> format_{};
   std::unique_ptr<AudioDecoder> decoder_;
   std::unique_ptr<AudioEncoder> encoder_;
   // Less than one output packet, starting at `pending_time_`.

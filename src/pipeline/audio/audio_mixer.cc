@@ -17,13 +17,14 @@ Timestamp RoundUpToTick(Timestamp time, Timestamp tick_time) {
 }  // namespace
 
 AudioMixer::AudioMixer(Scheduler& scheduler, Counters& counters, Codec codec, MixObserver observer,
-                       TimeDelta max_delay)
+                       TimeDelta max_delay, int channel_count)
     : scheduler_(scheduler),
       counters_(counters),
       codec_(codec),
+      channel_count_(channel_count),
       observer_(observer),
       max_delay_(max_delay),
-      shared_bus_(counters, codec, observer),
+      shared_bus_(counters, codec, observer, channel_count),
       tick_timer_(scheduler, [this] { MixDueTicks(); }) {}
 
 Registration AudioMixer::AddListener(ParticipantId participant_id, OutputCallback on_output) {
@@ -159,7 +160,7 @@ void AudioMixer::UpdateOwnBus(Speaker& speaker) {
   if (speaker.participant_id == ParticipantId{} || !listeners_.contains(speaker.participant_id))
     return speaker.own_bus.reset();
   if (speaker.own_bus) return;
-  speaker.own_bus = std::make_unique<MixBus>(counters_, codec_, observer_);
+  speaker.own_bus = std::make_unique<MixBus>(counters_, codec_, observer_, channel_count_);
   speaker.own_bus->CopyState(shared_bus_);
 }
 

@@ -24,7 +24,7 @@ class AudioMixer {
 
   // `max_delay` bounds each source's jitter buffer.
   AudioMixer(Scheduler& scheduler, Counters& counters, Codec codec, MixObserver observer = nullptr,
-             TimeDelta max_delay = kMaxLiveDelay);
+             TimeDelta max_delay = kMaxLiveDelay, int channel_count = 1);
 
   // The mixer must outlive the registration. A recording listens as `ParticipantId{}`.
   Registration AddListener(ParticipantId participant_id, OutputCallback on_output);
@@ -76,6 +76,7 @@ class AudioMixer {
   Scheduler& scheduler_;
   Counters& counters_;
   const Codec codec_;
+  const int channel_count_;
   const MixObserver observer_;
   const TimeDelta max_delay_;
   std::map<ParticipantId, JitterBuffer> buffers_;

@@ -36,10 +36,10 @@ void MixInput::SetEntry(JitterBuffer::Entry new_entry) {
       IsLossPacket(entry.packet->payload) ? kLossHoldTickCount : std::max(0, lossy_tick_count - 1);
 }
 
-SampleView MixInput::GetSamples(int sample_rate) {
+SampleView MixInput::GetSamples(int sample_rate, int channel_count) {
   if (!samples.empty()) return samples;
-  if (!decoder) decoder = CreateAudioDecoder(Codec::kOpus, sample_rate);
-  const auto sample_count = static_cast<int>(GetPacketSampleCount(sample_rate));
+  if (!decoder) decoder = CreateAudioDecoder(Codec::kOpus, sample_rate, channel_count);
+  const auto sample_count = static_cast<int>(GetPacketSampleCount(sample_rate)) * channel_count;
   const auto decode_packet = [&](const Frame& packet) {
     Samples decoded = decoder->DecodePacket(packet.payload);
     decoded.resize(sample_count);
@@ -60,8 +60,9 @@ SampleView MixInput::GetSamples(int sample_rate) {
   return samples;
 }
 
-MixBus::MixBus(Counters& counters, Codec codec, MixObserver observer)
+MixBus::MixBus(Counters& counters, Codec codec, MixObserver observer, int channel_count)
     : codec_(codec),
+      channel_count_(channel_count),
       observer_(observer),
       passed_packet_count_(counters.GetCounter("audio_mix_packets_passed")),
       encoded_packet_count_(counters.GetCounter("audio_mix_packets_encoded")) {}
@@ -100,10 +101,10 @@ MixInput& MixBus::SelectPrimaryInput(const MixInputList& inputs) {
 
 FramePointer MixBus::EncodeMix(const MixInputList& inputs) {
   const int sample_rate = GetSampleRate(codec_);
-  std::vector<int> sums(GetPacketSampleCount(sample_rate));
+  std::vector<int> sums(GetPacketSampleCount(sample_rate) * channel_count_);
   boost::container::static_vector<FramePointer, 2 * kMaxMixedSpeakers> packets;
   for (MixInput* input : inputs) {
-    std::ranges::transform(sums, input->GetSamples(sample_rate), sums.begin(), std::plus());
+    std::ranges::transform(sums, input->GetSamples(sample_rate, channel_count_), sums.begin(), std::plus());
     packets.push_back(input->entry.packet);
     if (input->entry.merged_packet) packets.push_back(input->entry.merged_packet);
   }
@@ -111,7 +112,7 @@ FramePointer MixBus::EncodeMix(const MixInputList& inputs) {
   std::ranges::transform(sums, samples.begin(),
                          [](int sum) { return std::clamp(sum, INT16_MIN, INT16_MAX); });
 
-  if (!encoder_) encoder_ = CreateAudioEncoder(codec_, sample_rate);
+  if (!encoder_) encoder_ = CreateAudioEncoder(codec_, sample_rate, channel_count_);
   auto mix = std::make_shared<Frame>(*inputs.front()->entry.packet);
   mix->codec = codec_;
   mix->audio_level = ComputeAudioLevel(samples);

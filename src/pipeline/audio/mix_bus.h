@@ -31,8 +31,8 @@ struct MixInput {
   void SetEntry(JitterBuffer::Entry new_entry);
   // Call once per packet, unless `SetEntry` is used.
   void UpdatePeakLevel(int level);
-  // Requires a packet.
-  SampleView GetSamples(int sample_rate);
+  // Requires a packet. The arguments never change.
+  SampleView GetSamples(int sample_rate, int channel_count = 1);
 };
 using MixInputList = boost::container::static_vector<MixInput*, kMaxMixedSpeakers>;
 
@@ -49,7 +49,7 @@ struct MixOutput {
 // nothing to add, an Opus packet passes unchanged, unless its speaker has lost one recently.
 class MixBus {
  public:
-  MixBus(Counters& counters, Codec codec, MixObserver observer);
+  MixBus(Counters& counters, Codec codec, MixObserver observer, int channel_count = 1);
 
   // Continues from the primary speaker and the encoder of `other`.
   void CopyState(const MixBus& other);
@@ -62,6 +62,7 @@ class MixBus {
   FramePointer EncodeMix(const MixInputList& inputs);
 
   const Codec codec_;
+  const int channel_count_;
   const MixObserver observer_;
   uint64_t& passed_packet_count_;
   uint64_t& encoded_packet_count_;

@@ -26,8 +26,9 @@ double ComputeRms(SampleView samples) {
 
 }  // namespace
 
-PitchConcealer::PitchConcealer(int sample_rate, TimeDelta recovery_duration)
-    : sample_rate_(sample_rate),
+PitchConcealer::PitchConcealer(int sample_rate, TimeDelta recovery_duration, int channel_count)
+    : channel_count_(channel_count),
+      sample_rate_(sample_rate * channel_count),
       recovery_sample_count_(CountSamples(recovery_duration)),
       history_(CountSamples(kMaxPeriod + kCorrelationDuration)) {}
 
@@ -75,9 +76,10 @@ uint8_t PitchConcealer::ComputeRecentLevel() const {
 
 int PitchConcealer::FindPitchPeriod() const {
   const auto history_size = static_cast<int>(history_.size());
-  const int stride = sample_rate_ / kCorrelationSampleRate;
+  // An odd stride visits both channels.
+  const int stride = sample_rate_ / kCorrelationSampleRate | 1;
   std::pair best_match(INT64_MAX, 0);
-  for (int period = CountSamples(kMinPeriod); period <= CountSamples(kMaxPeriod); ++period) {
+  for (int period = CountSamples(kMinPeriod); period <= CountSamples(kMaxPeriod); period += channel_count_) {
     int64_t difference = 0;
     for (int index = CountSamples(kMaxPeriod); index < history_size; index += stride)
       difference += std::abs(history_[index] - history_[index - period]);

@@ -12,7 +12,7 @@ class PitchConcealer {
 
   // The decoder's output can be too quiet for `recovery_duration` after a loss, because it lacks the lost
   // state.
-  PitchConcealer(int sample_rate, TimeDelta recovery_duration);
+  PitchConcealer(int sample_rate, TimeDelta recovery_duration, int channel_count = 1);
 
   // Takes all audio that it did not generate. After a loss, crossfades the repetition into `samples`.
   void AddSamples(std::span<int16_t> samples);
@@ -29,7 +29,8 @@ class PitchConcealer {
   // Amplifies `samples` where they are below the level before the loss, which fades during the recovery.
   void RestoreLevel(std::span<int16_t> samples);
 
-  const int sample_rate_;
+  const int channel_count_;
+  const int sample_rate_;  // Of all channels together.
   const int recovery_sample_count_;
   Samples history_;
   // In samples. Zero outside a loss.

@@ -35,6 +35,7 @@ struct PayloadFormat {
   uint8_t payload_type = 0;
   std::optional<uint8_t> rtx_payload_type;  // RFC 4588.
   bool is_single_unit_mode = false;         // H.264 packetization mode 0 (RFC 6184, section 6.2).
+  bool is_stereo = false;                   // Of Opus (RFC 7587, section 6.1).
 
   bool operator==(const PayloadFormat&) const = default;
 };

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <string>
 
 #include "base/bytes.h"
@@ -10,6 +11,12 @@ namespace ronde {
 struct CertificateFingerprint {
   std::string algorithm;  // Lower case, for example "sha-256".
   Bytes digest;
+  // Of the other certificates that the endpoint may present (section 5.1). Not written.
+  std::vector<Bytes> alternative_digests;
+
+  bool HasDigest(const Bytes& value) const {
+    return value == digest || std::ranges::count(alternative_digests, value) > 0;
+  }
 
   bool operator==(const CertificateFingerprint&) const = default;
 };

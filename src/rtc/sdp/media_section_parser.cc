@@ -119,6 +119,9 @@ Result<std::vector<LayerParameters>> ParseSimulcastLayers(const SdpAttributes& a
         return MakeSdpError(fmt::format("rid={} must be unique and have 1 to {} printable characters",
                                         QuoteSdpText(rid), kMaxRtpIdentifierSize));
       }
+      if (rid.find('=') != std::string_view::npos)
+        return MakeSdpError(
+            fmt::format("a=simulcast has {}, the syntax of a draft of RFC 8853", QuoteSdpText(rid)));
       if (layers.size() == kMaxSimulcastLayers) {
         return MakeSdpError(fmt::format("a=simulcast lists more than {} layers", kMaxSimulcastLayers));
       }
@@ -139,11 +142,30 @@ LayerParameters ParseSsrcs(const SdpAttributes& attributes) {
   return {.ssrc = ParseSdpInteger<uint32_t>(SplitSdpPair(attributes.FindValue("ssrc").value_or("")).first)};
 }
 
+// Several streams without RIDs would replace each other with every packet.
+Status CheckSingleStream(const SdpAttributes& attributes, std::string_view mid) {
+  std::set<std::string_view> ssrcs;
+  for (const std::string_view line : attributes.FindValues("ssrc")) ssrcs.insert(SplitSdpPair(line).first);
+  for (const std::string_view line : attributes.FindValues("ssrc-group")) {
+    const std::vector<std::string_view> fields = SplitSdpFields(line);
+    // In any other group, the SSRCs after the first repair it.
+    if (fields.size() < 2 || EqualsIgnoringCase(fields[0], "SIM")) continue;
+    for (const std::string_view ssrc : std::span(fields).subspan(2)) ssrcs.erase(ssrc);
+  }
+  if (ssrcs.size() <= 1) return kOk;
+  return MakeSdpError(
+      fmt::format("section mid={} sends {} SSRCs: use one section per track, and a=simulcast with RIDs",
+                  QuoteSdpText(mid), ssrcs.size()));
+}
+
 Status ParseLayers(const SdpAttributes& attributes, TrackParameters& track) {
   const bool is_sent = track.direction == TrackDirection::kSend;
   auto layers = ParseSimulcastLayers(attributes, is_sent ? "send" : "recv");
   if (!layers) return layers.GetError();
   track.layers = *std::move(layers);
+  if (is_sent && track.layers.empty()) {
+    if (const Status status = CheckSingleStream(attributes, track.mid); !status) return status;
+  }
   if (track.layers.empty()) track.layers = {is_sent ? ParseSsrcs(attributes) : LayerParameters{}};
 
   const bool is_identified_by_extensions =
@@ -190,6 +212,12 @@ Result<MediaDescription> ParseMediaSection(const SdpMediaSection& section,
   }
   ReadH264Parameters(attributes, track);
   if (track.formats.empty()) return description;
+  if (is_audio) {
+    PayloadFormat& opus = track.formats.front();
+    const std::string_view parameters = IndexByPayloadType(attributes, "fmtp")[opus.payload_type];
+    opus.is_stereo = FindFormatParameter(parameters, "sprop-stereo") == "1";
+    description.prefers_stereo = FindFormatParameter(parameters, "stereo") == "1";
+  }
   // Redundant audio is sent but not received, so only a receive slot gets it.
   if (is_audio && track.direction == TrackDirection::kReceive)
     track.red_payload_type = FindRedPayloadType(section, track.formats.front().payload_type);

@@ -25,6 +25,9 @@ struct MediaDescription {
   std::optional<TrackParameters> track;
   // The entries of kRtcpFeedbackTypes that all formats of the track have.
   std::set<std::string_view> feedback_types;
+  // Opus has "stereo=1", which Firefox writes by default. The format's `is_stereo` follows "sprop-stereo".
+  // Not written.
+  bool prefers_stereo = false;
 
   bool operator==(const MediaDescription&) const = default;
 };
@@ -51,9 +54,11 @@ Result<SessionDescription> ParseSessionDescription(std::string_view sdp);
 std::string WriteSessionDescription(const SessionDescription& description, std::string_view cname);
 
 inline constexpr std::string_view kNackFeedback = "nack";
+inline constexpr std::string_view kPliFeedback = "nack pli";
+inline constexpr std::string_view kFirFeedback = "ccm fir";
 inline constexpr std::string_view kTransportFeedback = "transport-cc";
-inline constexpr std::array<std::string_view, 4> kRtcpFeedbackTypes = {kNackFeedback, "nack pli", "ccm fir",
-                                                                       kTransportFeedback};
+inline constexpr std::array<std::string_view, 4> kRtcpFeedbackTypes = {kNackFeedback, kPliFeedback,
+                                                                       kFirFeedback, kTransportFeedback};
 
 struct HeaderExtension {
   std::string_view uri;

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 
 #include "rtc/sdp/media_section_parser.h"
 #include "rtc/sdp/session_description.h"
@@ -55,6 +56,8 @@ Result<std::vector<MediaDescription>> ParseSections(const SdpDocument& document)
 
 // RFC 9143, section 12.
 Status ValidateExtensionIds(const std::vector<MediaDescription>& sections) {
+  // Of the MID and the RIDs, by which packets are routed. They come first.
+  std::map<uint8_t, std::string_view> uris_by_id;
   for (const HeaderExtension& extension : kHeaderExtensions) {
     uint8_t bundle_id = 0;
     for (const MediaDescription& section : sections) {
@@ -65,27 +68,54 @@ Status ValidateExtensionIds(const std::vector<MediaDescription>& sections) {
                                         extension.uri, bundle_id, id));
       }
     }
+    if (uris_by_id.contains(bundle_id)) {
+      return MakeSdpError(fmt::format("header extension ID {} is used for {} and {} in one bundle", bundle_id,
+                                      uris_by_id[bundle_id], extension.uri));
+    }
+    if (bundle_id != 0 && extension.uri.find(":sdes:") != std::string_view::npos)
+      uris_by_id[bundle_id] = extension.uri;
   }
   return kOk;
 }
 
-// "a=fingerprint:sha-256 4A:AD:...". Returns the first with a supported algorithm.
+// The packets of a bundle are routed by their SSRC (RFC 9143, section 9.1).
+Status ValidateSsrcs(const std::vector<MediaDescription>& sections) {
+  std::set<uint32_t> ssrcs;
+  for (const MediaDescription& section : sections) {
+    if (!section.track) continue;
+    const LayerParameters& layer = section.track->layers.front();
+    for (const std::optional<uint32_t>& ssrc : {layer.ssrc, layer.rtx_ssrc}) {
+      if (ssrc && !ssrcs.insert(*ssrc).second)
+        return MakeSdpError(fmt::format("ssrc={} is used for two streams in one bundle", *ssrc));
+    }
+  }
+  return kOk;
+}
+
+// "a=fingerprint:sha-256 4A:AD:...". Uses the first supported algorithm, and each of its lines.
 Result<CertificateFingerprint> ParseFingerprint(const std::vector<std::string_view>& lines) {
   constexpr std::array<std::pair<std::string_view, size_t>, 3> kDigestSizes = {
       {{"sha-256", 32}, {"sha-384", 48}, {"sha-512", 64}}};
+  CertificateFingerprint fingerprint;
   for (const std::string_view line : lines) {
     const auto [algorithm, digest_text] = SplitSdpPair(line);
     for (const auto& [name, digest_size] : kDigestSizes) {
-      if (!EqualsIgnoringCase(algorithm, name)) continue;
+      if (!EqualsIgnoringCase(algorithm, name) ||
+          (!fingerprint.digest.empty() && fingerprint.algorithm != name))
+        continue;
+      fingerprint.algorithm = name;
+      Bytes& digest =
+          fingerprint.digest.empty() ? fingerprint.digest : fingerprint.alternative_digests.emplace_back();
       const std::vector<std::string_view> fields = SplitSdpFields(digest_text, ":");
-      CertificateFingerprint fingerprint{.algorithm = std::string(name)};
       for (const std::string_view field : fields) {
-        if (const auto byte = ParseSdpInteger<uint8_t>(field, 16)) fingerprint.digest.push_back(*byte);
+        if (const auto byte = ParseSdpInteger<uint8_t>(field, 16)) digest.push_back(*byte);
       }
-      if (fields.size() == digest_size && fingerprint.digest.size() == digest_size) return fingerprint;
-      return MakeSdpError(fmt::format("a=fingerprint:{} must have {} hexadecimal bytes", name, digest_size));
+      if (fields.size() != digest_size || digest.size() != digest_size)
+        return MakeSdpError(
+            fmt::format("a=fingerprint:{} must have {} hexadecimal bytes", name, digest_size));
     }
   }
+  if (!fingerprint.digest.empty()) return fingerprint;
   return MakeSdpError("a=fingerprint with sha-256, sha-384 or sha-512 is missing");
 }
 
@@ -122,6 +152,8 @@ Status ParseTransport(const TransportScopes& scopes, SessionDescription& descrip
   if (!FindTransportValue(scopes, "rtcp-mux")) return MakeSdpError("a=rtcp-mux is missing");
 
   const std::string_view setup = FindTransportValue(scopes, "setup").value_or("actpass");
+  if (EqualsIgnoringCase(setup, "holdconn"))
+    return MakeSdpError("a=setup:holdconn forbids the DTLS handshake");
   description.setup_role = EqualsIgnoringCase(setup, "active")    ? SetupRole::kActive
                            : EqualsIgnoringCase(setup, "passive") ? SetupRole::kPassive
                                                                   : SetupRole::kEither;
@@ -142,6 +174,7 @@ Result<SessionDescription> ParseSessionDescription(std::string_view sdp) {
   auto sections = ParseSections(*document);
   if (!sections) return sections.GetError();
   if (const Status status = ValidateExtensionIds(*sections); !status) return status.GetError();
+  if (const Status status = ValidateSsrcs(*sections); !status) return status.GetError();
   SessionDescription description{.sections = *std::move(sections)};
 
   TransportScopes scopes;

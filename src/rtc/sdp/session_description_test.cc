@@ -171,6 +171,12 @@ TEST(SessionDescriptionTest, NamesCauseOfEachError) {
       {"s=-", "text\x01", R"("text\x01")"},
       {"m=audio 9", "m=audio 99999", "m=<media>"},
       {"a=group:BUNDLE", "a=group:LS", "BUNDLE"},
+      {"a=setup:actpass", "a=setup:holdconn", "holdconn"},
+      {"a=extmap:1 ", "a=extmap:4 ", "ID 4 is used for"},
+      {"a=ssrc:4000000000 cname:x", "a=ssrc:1 cname:x\na=ssrc:2 cname:x\na=ssrc-group:SIM 1 2",
+       "sends 2 SSRCs"},
+      {"a=ssrc:4000000000 cname:x", "a=ssrc-group:FID 7 7", "ssrc=7 is used for two"},
+      {"a=simulcast:send ", "a=simulcast: send rid=", "draft of RFC 8853"},
       {"a=mid:2", "a=mid:1", "mid=\"1\" is used by two"},
       {"a=mid:2", "a=mid:01234567890123456", "1 to 16"},
       {"a=ice-pwd", "a=x", "a=ice-pwd"},
@@ -186,6 +192,15 @@ TEST(SessionDescriptionTest, NamesCauseOfEachError) {
     EXPECT_THAT(GetParseError(replace_all_copy(kChromiumOffer, original, replacement)),
                 HasSubstr(std::string(expected_text)));
   }
+}
+
+TEST(SessionDescriptionTest, AcceptsEachCertificateOfTheFirstAlgorithm) {
+  const std::string sdp = replace_all_copy(kChromiumOffer, kFingerprint,
+                                           kFingerprint + replace_all_copy(kFingerprint, "A7", "01"));
+  const CertificateFingerprint fingerprint = ParseSessionDescription(sdp)->fingerprint;
+  EXPECT_TRUE(fingerprint.HasDigest(Bytes(32, 0xa7)));
+  EXPECT_TRUE(fingerprint.HasDigest(Bytes(32, 1)));
+  EXPECT_FALSE(fingerprint.HasDigest(Bytes(32, 2)));
 }
 
 TEST(SessionDescriptionTest, RefusesInputBeyondLimits) {

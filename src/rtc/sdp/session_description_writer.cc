@@ -46,7 +46,8 @@ void AppendFormat(std::string& sdp, const PayloadFormat& format, uint32_t h264_p
   for (const std::string_view type : feedback_types)
     AppendLine(sdp, "a=rtcp-fb:{} {}", format.payload_type, type);
   if (format.codec == Codec::kOpus) {
-    AppendLine(sdp, "a=fmtp:{} minptime=10;useinbandfec=1;usedtx=1", format.payload_type);
+    AppendLine(sdp, "a=fmtp:{} minptime=10;useinbandfec=1;usedtx=1{}", format.payload_type,
+               format.is_stereo ? ";stereo=1;sprop-stereo=1" : "");
   } else if (format.codec == Codec::kH264) {
     AppendLine(sdp, "a=fmtp:{} level-asymmetry-allowed=1;packetization-mode=1;profile-level-id={:06x}",
                format.payload_type, h264_profile_level_id);

@@ -1,7 +1,6 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
-#include <boost/algorithm/string/predicate.hpp>
 #include <cmath>
 #include <map>
 
@@ -41,6 +40,9 @@ VideoFormat SelectLargestRung(const H264Parameters& limits) {
 bool HasCodec(uint8_t payload_type, std::string_view encoding, const SipCodec& codec) {
   // An "rtpmap" is optional for a static payload type, and so is its channel count.
   if (encoding.empty()) return payload_type == codec.payload_type && payload_type < kFirstDynamicPayloadType;
+  const std::vector<std::string_view> fields = SplitSdpFields(encoding, "/");
+  // G.711 and G.722 would interleave two channels. Opus always names two.
+  if (fields.size() > 2 && fields[2] != "1" && codec.codec != Codec::kOpus) return false;
   const auto get_name_and_rate = [](std::string_view text) {
     return text.substr(0, text.find('/', text.find('/') + 1));
   };
@@ -207,8 +209,14 @@ SocketAddress ParseConnection(std::string_view value, uint16_t port) {
   return is_usable ? *address : SocketAddress();
 }
 
-void ParseTransport(const SdpMediaSection& section, const SdpAttributes& session_attributes,
-                    SipStream& stream) {
+// RFC 8866, section 5.7: the address may have a TTL and a count.
+bool IsMulticastConnection(std::string_view value) {
+  const SocketAddress address = ParseConnection(SplitSdpPair(value, "/").first, 1);
+  return address.IsIpv4() ? address.ip[12] >> 4 == 0xe : address.ip[0] == 0xff;
+}
+
+Status ParseTransport(const SdpMediaSection& section, const SdpAttributes& session_attributes,
+                      SipStream& stream) {
   const SdpAttributes& attributes = section.attributes;
   const std::string_view connection =
       attributes.FindValue("c=").value_or(session_attributes.FindValue("c=").value_or(""));
@@ -222,7 +230,14 @@ void ParseTransport(const SdpMediaSection& section, const SdpAttributes& session
       FindDirection(attributes).value_or(FindDirection(session_attributes).value_or("sendrecv"));
   stream.is_sending = direction.starts_with("send");
   // The unspecified address is the older way to hold a call (RFC 3264, section 8.4).
-  stream.is_receiving = direction.find("recv") != std::string_view::npos && !connection.ends_with(" 0.0.0.0");
+  const bool is_held = connection.ends_with(" 0.0.0.0") || connection.ends_with(" ::");
+  stream.is_receiving = direction.find("recv") != std::string_view::npos && !is_held;
+  // Without an address, packets follow those of the peer, so one that only receives would get none.
+  if (stream.rtp_address.port == 0 && stream.is_receiving && !stream.is_sending)
+    return MakeCause(fmt::format("c={} of a recvonly stream is not an IP address", QuoteSdpText(connection)));
+  if (IsMulticastConnection(connection))
+    return MakeCause(fmt::format("c={} is multicast", QuoteSdpText(connection)));
+  return kOk;
 }
 
 void ParseVideoLimits(const SdpAttributes& attributes, const SdpAttributes& session_attributes,
@@ -242,13 +257,18 @@ void ParseVideoLimits(const SdpAttributes& attributes, const SdpAttributes& sess
     const DataRate video_rate = std::max(*total_rate - kAudioRate, DataRate());
     stream.max_bitrate = std::min(*stream.max_bitrate, video_rate);
   }
+  const DataRate min_rate = RenditionKey{kCompositeSource, Codec::kH264, kRungs.front()}.GetFormat().bitrate;
+  if (*stream.max_bitrate < min_rate && std::exchange(stream.is_receiving, false)) {
+    warnings.push_back(fmt::format("no video is sent: the limit of {} kbps is below {} kbps",
+                                   stream.max_bitrate->GetKbps(), min_rate.GetKbps()));
+  }
 }
 
 Result<SipStream> ParseStream(const SdpMediaSection& section, const SdpAttributes& session_attributes,
                               MediaKind kind, SdpRole role, std::vector<std::string>& warnings) {
   const SdpAttributes& attributes = section.attributes;
-  const auto has_protocol = [&](std::string_view prefix) {
-    return boost::istarts_with(section.protocol, prefix, std::locale::classic());
+  const auto has_protocol = [&](const std::string& name) {
+    return EqualsIgnoringCase(section.protocol, name) || EqualsIgnoringCase(section.protocol, name + "F");
   };
   if (!has_protocol("RTP/AVP") && !has_protocol("RTP/SAVP"))
     return MakeCause(fmt::format("protocol={} is not RTP/AVP or RTP/SAVP", QuoteSdpText(section.protocol)));
@@ -260,7 +280,8 @@ Result<SipStream> ParseStream(const SdpMediaSection& section, const SdpAttribute
   if (!crypto && has_protocol("RTP/SAVP")) return crypto.GetError();
   if (crypto) stream.crypto = *crypto;
   for (const uint8_t payload_type : table.payload_types) stream.listed_payload_types.set(payload_type);
-  ParseTransport(section, session_attributes, stream);
+  if (const Status status = ParseTransport(section, session_attributes, stream); !status)
+    return status.GetError();
   HeaderExtensionIds offered_ids;
   ParseExtensionIds(attributes, offered_ids);
   HeaderExtensionIds& ids = stream.encoding.extension_ids;

@@ -36,6 +36,8 @@ std::string FormatPayloadAttributes(const SipFormat& format, const SipEncoding& 
   const PayloadFormat& payload = format.payload;
   std::string text = fmt::format("a=rtpmap:{} {}\r\n", payload.payload_type,
                                  std::ranges::find(kSipCodecs, payload.codec, &SipCodec::codec)->encoding);
+  if (payload.codec == Codec::kOpus)
+    text += fmt::format("a=fmtp:{} useinbandfec=1\r\n", payload.payload_type);
   if (payload.codec != Codec::kH264) return text;
   text +=
       fmt::format("a=fmtp:{} profile-level-id={:06x};packetization-mode={}{}\r\n", payload.payload_type,

@@ -42,7 +42,7 @@ int VerifyPeerCertificate(X509_STORE_CTX* store, void*) {
       static_cast<SSL*>(X509_STORE_CTX_get_ex_data(store, SSL_get_ex_data_X509_STORE_CTX_idx()));
   const auto& expected = *static_cast<const CertificateFingerprint*>(SSL_get_app_data(ssl));
   if (!expected.digest.empty() &&
-      ComputeFingerprint(*X509_STORE_CTX_get0_cert(store), expected.algorithm) == expected) {
+      expected.HasDigest(ComputeFingerprint(*X509_STORE_CTX_get0_cert(store), expected.algorithm).digest)) {
     return 1;
   }
   X509_STORE_CTX_set_error(store, X509_V_ERR_CERT_REJECTED);

@@ -70,8 +70,11 @@ NegotiatedSession NegotiateOffer(const SessionDescription& offer, SessionDescrip
           section.feedback_types.contains(kTransportFeedback) &&
           IsSendableExtensionId(section.track->extension_ids.transport_sequence_number);
     }
-    if (section.track->kind == MediaKind::kVideo && section.track->direction == TrackDirection::kReceive)
+    if (section.track->kind == MediaKind::kVideo && section.track->direction == TrackDirection::kReceive) {
       session.rtp_parameters.sends_nack &= section.feedback_types.contains(kNackFeedback);
+      session.rtp_parameters.requests_keyframes_by_fir |=
+          section.feedback_types.contains(kFirFeedback) && !section.feedback_types.contains(kPliFeedback);
+    }
     session.rtp_parameters.tracks.push_back(*section.track);
   }
   return session;

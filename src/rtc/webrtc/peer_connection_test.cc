@@ -235,6 +235,27 @@ TEST_F(PeerConnectionTest, CarriesRotationToPeerButDeclinesItFromPeerByDefault) 
   }
 }
 
+TEST_F(PeerConnectionTest, AnswersStereoOnlyIfItIsOffered) {
+  for (const auto& [parameter, follows_preference, is_stereo] : {std::tuple("stereo=0", true, false),
+                                                                 {"stereo=1", false, false},
+                                                                 {"stereo=1", true, true},
+                                                                 {"sprop-stereo=1", false, true}}) {
+    const std::string offer = boost::replace_all_copy(CreateOffer().GetSdp(), "usedtx=1", parameter);
+    const AnsweredOffer answered = *server.AnswerOffer(offer, false, follows_preference);
+    EXPECT_EQ(answered.session.rtp_parameters.tracks[kMicrophoneTrack].formats[0].is_stereo, is_stereo);
+    EXPECT_EQ(answered.answer_sdp.find(";stereo=1;sprop-stereo=1") != std::string::npos, is_stereo)
+        << parameter;
+  }
+}
+
+TEST_F(PeerConnectionTest, RequestsKeyframesByFirFromSenderWithoutPli) {
+  for (const bool has_pli : {false, true}) {
+    const std::string offer =
+        boost::replace_all_copy(CreateOffer().GetSdp(), "nack pli", has_pli ? "nack pli" : "nack sli");
+    EXPECT_EQ(server.AnswerOffer(offer)->session.rtp_parameters.requests_keyframes_by_fir, !has_pli);
+  }
+}
+
 TEST_F(PeerConnectionTest, ConnectsInThreeRoundTrips) {
   Negotiate();
   EXPECT_FALSE(client.connection->SendFrame(

@@ -34,7 +34,9 @@ class WebRtcTransport {
   // With `accepts_video_orientation`, a phone signals its rotation, and saves rotating the pixels and a
   // keyframe per turn. It is off by default because a viewer without the extension shows such video sideways;
   // use it if all viewers have the extension. See journal/video_orientation.md.
-  Result<AnsweredOffer> AnswerOffer(std::string_view offer_sdp, bool accepts_video_orientation = false) const;
+  // See `MediaDescription::prefers_stereo` for `follows_stereo_preference`.
+  Result<AnsweredOffer> AnswerOffer(std::string_view offer_sdp, bool accepts_video_orientation = false,
+                                    bool follows_stereo_preference = false) const;
   // The transport must outlive the connection. No callback runs during this call.
   virtual std::unique_ptr<MediaConnection> CreateConnection(AnsweredOffer offer,
                                                             PeerConnectionCallbacks callbacks) = 0;

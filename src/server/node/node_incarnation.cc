@@ -88,7 +88,7 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeyRings
       controller_service_(
           {cluster_clock, messenger, membership, environment.counters, &call_history_, &environment.disk},
           recording_service_, membership.GetMetadataStore(), environment.webhook_transport != nullptr),
-      whip_service_(config.public_url, std::bind_front(&EdgeService::AcceptClient, &edge_)),
+      whip_service_(cluster_clock, config.public_url, std::bind_front(&EdgeService::AcceptClient, &edge_)),
       edge_({cluster_clock, messenger, membership, stream_router_, environment.counters, config.placement,
              &call_history_, config.mix_observer,
              std::bind_front(&RecordingService::CreateSpeechSink, &recording_service_)},
