@@ -11,8 +11,13 @@ had 100 ms of that forgiven.
 
 **Cost.** 48 bytes per stream. A sender with a slow clock has less margin for jitter: 170 ms at 0.97 of real time.
 
-**Open.** A growth of under 200 ms per second (`TileStateTest.FlagsATileWhoseDelayGrowsSlowly`). Its arrivals equal those of the clock at 0.84 that
-`TransitWindowTest.FollowsSlowClock` must not flag, so no rule on arrivals satisfies both. It needs a second signal, such as the delay of sender reports; that was not tried.
+**A slower growth.** The arrivals of a growth under 200 ms per second equal those of the clock at 0.84 that `TransitWindowTest.FollowsSlowClock` must not flag,
+so no rule on arrivals satisfies both, and neither does a bound on the RTP clock's drift. The sender's wall clock can be bounded: `GrowingDelayDetector` flags frames while
+the transit time of the sender reports has risen by over 0.5% twice in a row, and by over 200 ms in all, and that of the frames still rises.
+In its test, with one report per second, growths of 25 to 200 ms per second are flagged within 1 s of passing 200 ms.
+
+**Open.** A sender without reports, or a queue within the sender that its reports bypass (`TileStateTest.FlagsATileWhoseDelayGrowsSlowly`). Every packet then equals one of a
+sender with a slow clock, such as FFmpeg below real time, so no receiver can tell them apart.
 
 **Failed attempt.** With `kInitialMaxDrift` at 0.05, `FollowsSlowClock` fails, and the tile still has no flag after 5 s. A steady rise is adopted after 1.5 s, since a tile whose frames
 arrive must move within 2 s.

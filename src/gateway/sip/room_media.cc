@@ -263,7 +263,7 @@ void RoomMedia::HandleFrame(const ReceivedFrame& received) {
   has_recent_frame_ = true;
   if (received.track_index == SipMediaConnection::kVideoReceiveTrack) {
     const TimeDelta age = context_.scheduler.GetNow() - received.arrival_time;
-    received.frame->is_delayed =
+    received.frame->is_delayed |=
         record_.camera_clock.AddFrame(received.rtp_timestamp, context_.scheduler.GetWallTime() - age);
   }
   if (participant_) participant_->HandleFrame(received);

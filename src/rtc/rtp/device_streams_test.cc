@@ -29,6 +29,7 @@ class DeviceStreamsTest : public testing::Test, private PacketSink {
                                 [this](const ReceivedFrame& received) {
                                   missing_level_count_ += received.lacks_audio_level ? 1 : 0;
                                   frames_.push_back(received.frame);
+                                  last_frame_ = received;
                                 },
                             .on_keyframe_needed = [this](int, int) { request_times_.push_back(now_); },
                             .on_telephone_event = [this](char key) { keys_ += key; }},
@@ -55,6 +56,13 @@ class DeviceStreamsTest : public testing::Test, private PacketSink {
                     {});
     AppendBytes(packet, payload);
     session_->ReceiveRtpPacket(packet, now_);
+  }
+  void ReceiveSenderReport(WallTime time) {
+    Bytes packet{0x80, 200, 0, 6, 0, 0, 0, 5};
+    AppendBigEndian(packet, ConvertToNtp(time));
+    AppendBigEndian(packet, rtp_timestamp_);
+    packet.resize(28);
+    session_->ReceiveRtcpPacket(packet, now_);
   }
   void AdvanceTime(TimeDelta duration, int64_t clock_rate) {
     rtp_timestamp_ += ConvertToRtpTicks(duration, clock_rate);
@@ -88,6 +96,7 @@ class DeviceStreamsTest : public testing::Test, private PacketSink {
   uint16_t sequence_number_ = 20'000;
   uint32_t rtp_timestamp_ = 1'000'000;
   std::vector<FramePointer> frames_;
+  ReceivedFrame last_frame_;
   std::vector<Timestamp> request_times_;
   std::string keys_;
   Counters counters_;
@@ -104,6 +113,31 @@ TEST_F(DeviceStreamsTest, ReportsAudioWithoutItsNegotiatedLevel) {
   StartSession(track);
   ReceiveAudio(5, 111, 48'000);
   EXPECT_EQ(missing_level_count_, 5);
+}
+
+TEST_F(DeviceStreamsTest, ReportsLostAudioPacketsAndTheTimeOfTheSenderReports) {
+  StartAudioSession();
+  ReceiveAudio(5);
+  EXPECT_EQ(last_frame_.lost_packet_count, 0);
+  EXPECT_EQ(last_frame_.sender_time, std::nullopt);
+  ReceiveSenderReport(WallTime(50s));
+  sequence_number_ += 2;
+  AdvanceTime(40ms, 8000);
+  ReceiveAudio(1);
+  EXPECT_EQ(last_frame_.lost_packet_count, 2);
+  EXPECT_EQ(last_frame_.sender_time, SubtractNtp(ConvertToNtp(WallTime(50s)), 0) + 40ms);
+}
+
+TEST_F(DeviceStreamsTest, FlagsVideoWhoseReportsShowAGrowingQueue) {
+  for (const bool is_clock_slow : {false, true}) {
+    StartVideoSession();
+    for (int index = 0; index < 125; ++index) {
+      ReceivePictures(1, index == 0);
+      now_ += 5ms;
+      if (index % 25 == 0) ReceiveSenderReport(WallTime(index * (is_clock_slow ? 38ms : 33ms)));
+    }
+    EXPECT_EQ(frames_.back()->is_delayed, !is_clock_slow);
+  }
 }
 
 TEST_F(DeviceStreamsTest, AudioContinuesAfterAnyRestartOfTheSequenceNumbers) {

@@ -199,7 +199,10 @@ void ReceiveTrack::ReceiveSenderReport(int layer_index, const SenderReport& repo
   const int32_t missing_count = layer.statistics->RecordSenderReport(report, arrival_time);
   if (missing_count > 0 && layer.video) layer.video->SuspectTailLoss(missing_count, arrival_time);
   // A sender without a wall clock reports zero (RFC 3550, section 6.4.1).
-  if (report.ntp_time != 0) layer.sender_report = report;
+  if (report.ntp_time != 0) {
+    layer.sender_report = report;
+    delay_detector_.AddSenderReport(report.ntp_time, arrival_time);
+  }
   capture_clock_.RecordSenderReport(layer_index, report, arrival_time);
 }
 
@@ -279,6 +282,9 @@ void ReceiveTrack::DeliverFrame(int layer_index, ReceivedFrame received) {
 void ReceiveTrack::AssignTimes(int layer_index, ReceivedFrame& received) {
   received.frame->position.capture_time =
       capture_clock_.AssignCaptureTime(layer_index, received.rtp_timestamp);
+  if (parameters_.kind == MediaKind::kVideo)
+    received.frame->is_delayed =
+        delay_detector_.AddFrame(received.frame->position.capture_time, received.arrival_time);
   if (const std::optional<SenderReport>& report = layers_[layer_index].sender_report) {
     received.sender_time =
         SubtractNtp(report->ntp_time, 0) +

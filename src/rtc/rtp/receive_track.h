@@ -3,6 +3,7 @@
 #include "media/model/frame_dependencies.h"
 #include "rtc/rtp/capture_clock.h"
 #include "rtc/rtp/decoding_clock.h"
+#include "rtc/rtp/growing_delay_detector.h"
 #include "rtc/rtp/receive_statistics.h"
 #include "rtc/rtp/rtcp_writer.h"
 #include "rtc/rtp/rtp_session.h"
@@ -89,6 +90,7 @@ class ReceiveTrack {
   std::vector<Layer> layers_;
   FrameAssembler::Output assembled_frames_;
   std::optional<TelephoneEvent> last_event_;
+  GrowingDelayDetector delay_detector_;
 };
 
 }  // namespace ronde
