@@ -12,4 +12,7 @@ both follow arrival times, and the reports only aligned simulcast layers.
 The lag is the difference of the minimum transit times in windows of 500 ms, and moves only as far as three windows agree: a keyframe or one congested second must not
 insert a hole into speech. The delay falls by one packet per packet, so that a recording never mixes a speaker over itself for more than that.
 
+**Wrong guess.** The first version followed any lag, and delayed a live mix by up to 1 s. In `delay_after_phone_keyframe.toml` a phone's uplink is congested for 3 s: its speech
+was delayed by 1.6 s, and still by 0.3 s ten seconds later, so a room missed the end of the call. A lag now rises only when it is steady, and a live mix waits 400 ms at most.
+
 **Open.** Listeners with forwarded audio share their audio slots among speakers, so no sender report can pair a slot with a tile. They get both streams as they arrive.

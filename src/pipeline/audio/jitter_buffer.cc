@@ -14,8 +14,8 @@ constexpr TimeDelta kJitterWindow = 5s;
 constexpr TimeDelta kDelayWindow = 500ms;
 // Speech catches up by one packet per interval. A shorter one is more audible.
 constexpr TimeDelta kMergeInterval = 100ms;
-// A conversation suffers more from a longer delay than from the offset that remains.
-constexpr TimeDelta kMaxSyncDelay = 1s;
+// A conversation suffers more from a longer delay than from the offset that remains (ITU-T G.114).
+constexpr TimeDelta kMaxSyncDelay = 400ms;
 
 }  // namespace
 

@@ -15,6 +15,8 @@ constexpr int kMinArrivalCount = 2;
 constexpr TimeDelta kMaxWindowExtension = 3s;
 // Viewers notice audio that is 45 ms early (ITU-R BT.1359). A lower value changes the delay more often.
 constexpr TimeDelta kLagTolerance = 50ms;
+// Of the recent windows, for a lag to rise.
+constexpr TimeDelta kMaxSteadySpread = 60ms;
 // Beyond this, the reports of the two streams use different clocks.
 constexpr TimeDelta kMaxLag = 3s;
 // A pause is this many dB below the speaker's peak level, which decays by 1 dB per packet, or below this
@@ -61,6 +63,9 @@ void LipSyncEstimator::CompleteWindow() {
   const auto [min_lag, max_lag] = std::ranges::minmax(recent_lags_);
   const TimeDelta agreed_lag = std::clamp(video_lag_, min_lag, max_lag);
   if (std::chrono::abs(agreed_lag - video_lag_) <= kLagTolerance) return;
+  // A queue that grows or drains has frozen the tile, and the delay would outlast it by seconds.
+  if (max_lag - min_lag > kMaxSteadySpread && std::chrono::abs(agreed_lag) > std::chrono::abs(video_lag_))
+    return;
   video_lag_ = std::chrono::abs(agreed_lag) <= kLagTolerance
                    ? 0us
                    : TimeDelta(std::chrono::round<AudioPacketCount>(agreed_lag));

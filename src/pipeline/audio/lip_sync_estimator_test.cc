@@ -65,6 +65,13 @@ TEST_F(LipSyncEstimatorTest, IgnoresJitterAndBriefCongestion) {
   }
 }
 
+TEST_F(LipSyncEstimatorTest, IgnoresAQueueThatGrowsAndDrains) {
+  for (const TimeDelta peak_time = time_ + 4s; time_ < peak_time + 4s;) {
+    SendMedia(100ms, [&] { return (4s - std::chrono::abs(time_ - peak_time)) * 2 / 5; });
+    ASSERT_EQ(audio_delay_, 0ms);
+  }
+}
+
 TEST_F(LipSyncEstimatorTest, IgnoresReportsFromUnrelatedClocks) {
   for (const TimeDelta lag : {3600s, -20s}) {
     SendMedia(5s, lag);
