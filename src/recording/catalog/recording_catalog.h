@@ -20,29 +20,6 @@ struct CatalogRange {
   std::map<RecordingId, Error> unreadable_records;
 };
 
-// The latest requested stop among the calls that share a key. Unlike a fence, it excludes automatic stops.
-struct StopMarker {
-  CallId call_id;
-  WallTime time;
-  Revision revision = 0;
-
-  RONDE_SERIALIZE(call_id, time)
-};
-
-using StopMarkers = std::array<StopMarker, 3>;
-
-struct ActiveRecording {
-  std::optional<RecordingId> id;
-  Revision revision = 0;  // Each change up to this one is included.
-  // With FenceAccess::kRead: the condition that the call has had no stop since.
-  std::optional<MetadataCondition> fence;
-  // With FenceAccess::kRead. A stop writes all of them, and other calls rarely share more than one.
-  StopMarkers stop_markers;
-};
-
-// See kStartFencePrefix.
-enum class FenceAccess : uint8_t { kNone, kRead, kWrite };
-
 // The recordings' records: their keys in the metadata store, and else their entries in the archive. A failed
 // transaction is retried for about 2 s, which covers the election of an etcd leader.
 class RecordingCatalog {
@@ -55,39 +32,37 @@ class RecordingCatalog {
   // Reads the first segment of a ledger from one of the nodes.
   using PageFetcher = std::function<Task<Result<Segment>>(const LedgerId&, const std::vector<NodeId>&)>;
 
-  // Runs after each write of a record by this node. `affects_controller` is true if its active key was
-  // written.
-  using WriteObserver = std::function<void(const StoredRecording&, bool affects_controller)>;
+  // Runs after each write of a record by this node.
+  using WriteObserver = std::function<void(const StoredRecording&)>;
 
   // Completes `storage_nodes` before each write of a record.
   using HolderAssigner = std::function<void(const RecordingId&, RecordingRecord&)>;
 
   static constexpr size_t kMaxBatchSize = 64;
 
+  // Until `completion_key` exists, the catalog may lack changes, and every operation fails with kUnavailable.
   RecordingCatalog(Scheduler& scheduler, MetadataStore& store, PageFetcher fetch_page,
-                   WriteObserver on_written)
+                   WriteObserver on_written, std::optional<std::string> completion_key = {})
       : scheduler_(scheduler),
         store_(store),
         fetch_page_(std::move(fetch_page)),
-        on_written_(std::move(on_written)) {}
+        on_written_(std::move(on_written)),
+        completion_key_(std::move(completion_key)) {}
+
+  // Once the catalog is known to be complete, it stays so, and none of these reads the store.
+  bool IsKnownComplete() const { return !completion_key_; }
+  Task<Status> CheckCompleteness();
+  Task<bool> WaitUntilComplete();
 
   void SetHolderAssigner(HolderAssigner assign_holders) { assign_holders_ = std::move(assign_holders); }
 
-  // Adds `recording`, and returns its ID. If both are active, it adds nothing and returns the ID of the
-  // call's active recording. It never replaces a record. kConflict means that only `fence` did not hold.
-  Task<Result<RecordingId>> InsertRecording(StoredRecording recording,
-                                            std::optional<MetadataCondition> fence);
-  Task<Result<RecordingId>> InsertRecording(StoredRecording recording) {
-    return InsertRecording(std::move(recording), std::nullopt);
-  }
-  Task<Result<ActiveRecording>> FindActiveRecording(CallId call_id,
-                                                    FenceAccess fence_access = FenceAccess::kNone);
-  Registration WatchActiveRecordings(std::function<void(const RecordingChange&)> callback);
+  // Does nothing if the recording has a key already.
+  Task<Status> InsertRecording(StoredRecording recording);
   // Also returns the tombstone of a deleted recording.
   Task<Result<StoredRecording>> ReadRecording(RecordingId recording_id);
   // Reads at most kMaxBatchSize valid IDs in two transactions. The results are in their order.
   Task<std::vector<Result<StoredRecording>>> ReadRecordings(std::vector<RecordingId> recording_ids);
-  // Applies `mutation` by compare-and-swap. Setting `stop_time` also ends the recording's being active.
+  // Applies `mutation` by compare-and-swap.
   // See `ExecuteTransaction` for `has_unanswered_write`.
   Task<Result<StoredRecording>> UpdateRecording(RecordingId recording_id, Mutation mutation,
                                                 bool* has_unanswered_write = nullptr);
@@ -105,6 +80,7 @@ class RecordingCatalog {
  private:
   using PagePointer = std::shared_ptr<const ArchivePage>;
 
+  Task<Result<MetadataResponse>> SendTransaction(MetadataTransaction transaction, bool* has_unanswered_write);
   Task<Result<PagePointer>> LoadPage(PageReference reference);
   // `entries` and `page_lookup` are the results of one transaction.
   Task<Result<StoredRecording>> ResolveRecording(RecordingId recording_id, std::vector<MetadataEntry> entries,
@@ -114,6 +90,7 @@ class RecordingCatalog {
   MetadataStore& store_;
   const PageFetcher fetch_page_;
   const WriteObserver on_written_;
+  std::optional<std::string> completion_key_;  // Reset once it exists.
   HolderAssigner assign_holders_ = [](const RecordingId&, RecordingRecord&) {};
   RetryBudget retry_budget_;
   std::map<RecordingId, PagePointer> cached_pages_;  // A page never changes.

@@ -5,12 +5,12 @@
 namespace ronde {
 
 // Adds to `record` what only `copy`, another version of it, knows: a stop, a deletion, ledgers, saved
-// segments, an upload and a later state of the meeting. Each of these is only ever added, so an older `copy`
+// segments and an upload. Each of these is only ever added, so an older `copy`
 // changes nothing. Returns true if `record` has changed.
 bool MergeRecord(const RecordingRecord& copy, RecordingRecord& record);
 
-// True if `copy`, as any release stores it, has all changes of `record`.
-bool ContainsRecord(RecordingRecord copy, RecordingRecord record);
+// True if `copy` has all changes of `record`.
+bool ContainsRecord(RecordingRecord copy, const RecordingRecord& record);
 
 // Makes `record`, if it is a tombstone, ask for the deletion of the objects that only `copy` names. Only a
 // copy from before a restore can name any that still exist. Returns true if `record` has changed.

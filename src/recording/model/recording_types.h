@@ -36,7 +36,7 @@ enum class StopReason : uint8_t {
   kParticipantsLeft,
   kParticipantsLost,  // A participant lost its connection, and did not resume in time.
   kNeverStarted,      // Nobody joined the call.
-  kCatalogRestored,   // The metadata store lost the record, and the disks did not know the stop.
+  kCatalogRestored,   // It was active at a restore of the metadata store, or no disk knew its stop.
 };
 
 // Why an active recording is not being saved. Stored values: append only.
@@ -95,15 +95,6 @@ struct RecordingSummary {
   std::optional<StopReason> stop_reason;
   std::optional<SaveFault> save_fault;
   std::optional<UploadedCopy> uploaded_copy;
-};
-
-// A call's active recording as of `revision`.
-struct RecordingChange {
-  CallId call_id;
-  std::optional<RecordingId> recording_id;
-  int64_t revision = 0;
-
-  RONDE_SERIALIZE(call_id, recording_id, revision)
 };
 
 // What a running writer reports on each change, and every kWriterStatusInterval.
