@@ -164,8 +164,8 @@ add_mutation_test(
   unknown_edges integration_test UnreportedEdgeTest.RemovalWaitsForEdgeThatNewControllerDoesNotKnow
   gateway/api/settings_publisher.cc "response->may_have_unknown_edges" "false")
 add_mutation_test(
-  unknown_outcome integration_test StaleViewTest.RemovalThatStoreAppliesAfterItsRequestHasFailedTakesEffect
-  call/state/call_store.cc "needs_fence_ |= !response && batch.needs_write" "needs_read_ = response.IsOk()")
+  unknown_outcome call_state_test CallStoreTest.LearnsOfACommitWhoseResponseWasLost call/state/call_store.cc
+  "needs_fence_ |= !response && batch.needs_write" "needs_read_ = response.IsOk()")
 add_mutation_test(
   maintenance_sequence integration_test StaleViewTest.ConcurrentDecommissionsLeaveThreeNodes
   server/node/maintenance_routes.cc "transaction.writes.push_back({std::string(kSequenceKey), \"\"})"

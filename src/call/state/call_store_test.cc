@@ -76,6 +76,17 @@ TEST_F(CallStoreTest, RefusesAtTheDeadlineWithoutEtcdAndCommitsNothingLater) {
   EXPECT_EQ(CountSessions(), 0);
 }
 
+TEST_F(CallStoreTest, LearnsOfACommitWhoseResponseWasLost) {
+  ASSERT_TRUE(Execute(first_, {CreateJoin(1, "alice")}));
+  metadata_.SetResponsesLost(true);
+  const std::shared_ptr<Outcome> outcome = first_.Request({CreateJoin(2, "bob")}, 100ms);
+  world_.RunFor(2s);
+  ASSERT_FALSE(outcome->value());
+  metadata_.SetResponsesLost(false);
+  world_.RunFor(3s);
+  EXPECT_NE(first_.store.FindRecord()->FindSession("bob"), nullptr);
+}
+
 TEST_F(CallStoreTest, CommitsEachJoinOnceThroughUnknownOutcomesAndACompetingStore) {
   metadata_.SetUnknownOutcomeProbability(0.3);
   std::vector<std::shared_ptr<Outcome>> outcomes;
