@@ -45,6 +45,8 @@ test("a data directory of release 0.1.0 opens whole", async (testContext) => {
   const checksumOptions = ["-v", "error", "-i", file, "-map", "0:v", "-c", "copy", "-f", "md5", "-"];
   assert.equal(execFileSync("ffmpeg", checksumOptions, { encoding: "utf8" }).trim(), VIDEO_CHECKSUM);
 
+  const interrupted = recordings.find((recording) => recording.recording_id === INTERRUPTED_RECORDING);
+  assert.equal(interrupted.stop_reason, "participants_lost");
   cluster.runCommand("recording", "stop", INTERRUPTED_RECORDING);
   cluster.runCommand("recording", "export", INTERRUPTED_RECORDING, "--overwrite", "--output", file);
   assert.ok(countPackets(file)[0] >= 120, "both saved segments of the interrupted recording");
