@@ -262,6 +262,18 @@ TEST_F(UpgradeTest, WaitsForNoNodeThatHasNothingToMigrate) {
   EXPECT_EQ(GroupEvents(events_)["queued"].size(), 122);
 }
 
+TEST_F(UpgradeTest, MigratesARestoredBackup) {
+  cluster_.RestoreBackup(world_.GetMetadataService().TakeSnapshot());
+  StartNodes({0, 1, 2, 3, 4});
+  world_.RunFor(5s);
+  CompleteCatalog();
+  world_.RunFor(10s);
+  EXPECT_EQ(GetRefusal("moderated", "mallory"), "removed");
+  EXPECT_EQ(RequestJson("GET", kWaitingRecording).at("stop_reason"), "catalog_restored");
+  EXPECT_EQ(GroupEvents(events_)["queued"].size(), 122);
+  EXPECT_THAT(ListOldKeysAndFiles(), IsEmpty());
+}
+
 TEST_F(UpgradeTest, KeepsTheFilesOfAnUnreadableDisk) {
   RemoveOtherCopies(".meeting");
   StartNodes({0, 1, 2, 3, 4});

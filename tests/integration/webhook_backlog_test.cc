@@ -129,6 +129,17 @@ TEST_F(WebhookBacklogTest, ExceedsAMessageInEtcdWhileTooFewNodesCanStoreAPage) {
   ExpectEveryEvent();
 }
 
+TEST_F(WebhookBacklogTest, PagesOfABackupAreDeliveredAfterItsRestore) {
+  for (int index = 0; index < 20; ++index) AddEntry("call", 100);
+  world_.RunFor(3s);
+  ASSERT_EQ(SumCounters("webhook_pages_written"), 1);
+  cluster_.RestoreBackup(world_.GetMetadataService().TakeSnapshot());
+  world_.RunFor(10s);
+  CompleteCatalog();
+  DeliverBacklog();
+  ExpectEveryEvent();
+}
+
 TEST_F(WebhookBacklogTest, CallWithUnreadableEntryBlocksNoOtherOfItsPage) {
   const std::vector<CallId> call_ids = ListCalls(2);
   ASSERT_TRUE(

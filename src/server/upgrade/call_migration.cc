@@ -133,7 +133,11 @@ Task<Result<bool>> TryMigrateCall(MigrationContext& context, CallId call_id) {
 
   std::optional<RecordingId> recording_id;
   if (head.recording && !head.recording->IsBound()) recording_id = head.recording->id;
-  for (const MetadataEntry& entry : response.reads[kLegacyRecordingIndex]) recording_id = entry.value;
+  const std::optional<RestoreRecord>& restore = context.recording.membership.GetRestore();
+  for (const MetadataEntry& entry : response.reads[kLegacyRecordingIndex]) {
+    // The rebuild of the catalog stops the recordings of a backup.
+    if (!restore || entry.revision > restore->revision) recording_id = entry.value;
+  }
   std::optional<StoredRecording> changed;
   if (recording_id) {
     Result<StoredRecording> stored = co_await context.recording.catalog.ReadRecording(*recording_id);

@@ -13,9 +13,10 @@ namespace {
 constexpr std::string_view kStateKey = "/ronde/upgrade/state";
 constexpr std::string_view kStepPrefix = "/ronde/upgrade/nodes/";
 // They hold indexes, fences and the dialogs of ended sessions.
-constexpr std::array<std::string_view, 8> kObsoletePrefixes = {
-    "created-calls/",         "pending-settings/", "recording-fences/",   "/ronde/room-records/v1/",
-    "/ronde/room-owners/v1/", "/ronde/rooms/v1/",  "/ronde/write-backs/", "/ronde/quorum-sizes/"};
+constexpr std::array<std::string_view, 9> kObsoletePrefixes = {
+    "created-calls/",          "pending-settings/",      "recording-fences/",
+    "/ronde/room-records/v1/", "/ronde/room-owners/v1/", "/ronde/rooms/v1/",
+    "/ronde/write-backs/",     "/ronde/quorum-sizes/",   "/ronde/restore-times/"};
 
 // A step waits this long for a known node that has not started, and the second time for one that runs.
 constexpr TimeDelta kAbsentNodeTimeout = 30s;
@@ -130,7 +131,9 @@ Task<bool> MigrateCalls(MigrationContext& context, std::string prefix) {
 
 // Step 3.
 Task<bool> FinishUpgrade(MigrationContext& context) {
-  const bool has_all_disks = co_await WaitForNodes(context, 2);
+  // After a restore, the disks' content waits for the rebuild of the catalog, which needs the API.
+  bool has_all_disks = false;
+  if (!context.recording.membership.GetRestore()) has_all_disks = co_await WaitForNodes(context, 2);
   std::string prefix;
   for (const std::string_view call_prefix : {legacy::kActiveRecordingPrefix, legacy::kSettingsPrefix}) {
     prefix = call_prefix;
