@@ -169,11 +169,27 @@ TEST_F(RecordingPlaybackTest, PlaysWhileRecordingAndExportsWithTwoNodesDown) {
   const double gap_start_s = get_seconds(*gap, "start_us");
   const double gap_end_s = get_seconds(*gap, "end_us");
   EXPECT_GT(MeasureAudioPower(path, 0, gap_start_s), 1e-3) << timeline;
-  // The playback timeline starts up to one packet before the first entry. The packet that spans the gap's
-  // start is saved whole, and the codec delays it by 6.5 ms. The next segment has 120 ms of audio from before
-  // its start.
-  EXPECT_LT(MeasureAudioPower(path, gap_start_s + 0.05, gap_end_s - 0.15), 1e-4) << timeline;
   EXPECT_GT(MeasureAudioPower(path, gap_end_s, end_s), 1e-3) << timeline;
+  // Speech continues through the gap, unless the writer's node was the speakers' edge.
+  const auto marks_gap = [&](const json::value& entry) {
+    return get_seconds(entry, "start_us") <= gap_start_s && get_seconds(entry, "end_us") >= gap_end_s &&
+           entry.at("edge_node") == writer_index;
+  };
+  EXPECT_TRUE(std::ranges::any_of(timeline.at("speech_gaps").as_array(), marks_gap) ||
+              MeasureAudioPower(path, gap_start_s, gap_end_s) > 1e-3)
+      << timeline;
+
+  const std::string track_directory = GetPath("new/tracks");
+  RunRecordingCommand({"export", recording_id, "--tracks", track_directory});
+  double track_power = 0;
+  for (const std::filesystem::path& track_path : std::filesystem::directory_iterator(track_directory)) {
+    EXPECT_EQ(ReadPacketTimes(track_path, "a"), audio_times) << track_path;
+    track_power += MeasureAudioPower(track_path, 0, end_s);
+  }
+  EXPECT_NEAR(track_power / MeasureAudioPower(path, 0, end_s), 1, 0.1);
+  EXPECT_FALSE(RunProcess({RONDE_EXECUTABLE, "recording", "export", recording_id, "--tracks", track_directory,
+                           "--data-directory", data_directory})
+                   .has_succeeded);
 
   // Repair restores three copies on the three remaining nodes, after which verification succeeds.
   EXPECT_TRUE(EventLoop().RunUntil(

@@ -71,6 +71,15 @@ void CallRecord::FindNewTiles(RenditionOutput& output) const {
   }
 }
 
+const SentSpeechRecord* CallRecord::FindSentSpeech(ParticipantId participant_id,
+                                                   uint32_t packet_number) const {
+  const std::optional<PlannedSource> source = ResolveSource({participant_id, SourceKind::kMicrophone});
+  if (!source) return nullptr;
+  const std::vector<SentSpeechRecord>& sent = history.clients[source->client_index].sent_speech;
+  const auto match = std::ranges::lower_bound(sent, packet_number, {}, &SentSpeechRecord::packet_number);
+  return match != sent.end() && match->packet_number == packet_number ? &*match : nullptr;
+}
+
 std::optional<PlannedSource> CallRecord::ResolveSource(SourceId source) const {
   if (source.kind == SourceKind::kComposite) return PlannedSource{};
   const auto iterator = client_indexes_.find(source.participant_id);

@@ -43,6 +43,8 @@ class CallRecord {
   std::span<const SentFrameRecord> FindSentFrames(PlannedSource source, RunTime capture_time) const {
     return FindSentFrames(source, capture_time, capture_time + 1us);
   }
+  // Returns null for a packet that no member of this call has sent.
+  const SentSpeechRecord* FindSentSpeech(ParticipantId participant_id, uint32_t packet_number) const;
   const RenditionOutputs& GetRenditionOutputs() const { return rendition_outputs_; }
   // `stream` and `frame_number` are from a frame of a rendition that a member received.
   const RenditionFrame& GetRenditionFrame(const ReceivedStreamRecord& stream, uint32_t frame_number) const {

@@ -35,6 +35,20 @@ NewestCaptureTimes FindNewestCaptureTimes(const CallRecord& call, const ClientHi
   return times;
 }
 
+std::map<SourceId, RunTime> FindNewestCaptureTimes(const CallRecord& call,
+                                                   const RecordingHistory& recording) {
+  std::map<SourceId, RunTime> times = recording.newest_tile_times;
+  if (!recording.speech) return times;
+  for (const auto& [identity, packets] : recording.speech->tracks) {
+    for (const RecordedSpeechRecord& packet : packets) {
+      const SourceId source{packet.participant_id, SourceKind::kMicrophone};
+      if (const SentSpeechRecord* sent = call.FindSentSpeech(packet.participant_id, packet.packet_number))
+        times[source] = std::max(times[source], sent->capture_time);
+    }
+  }
+  return times;
+}
+
 // `viewer_index` is absent for the recording.
 bool IsForbidden(const WorkloadEvent& event, ClientIndex target_index,
                  std::optional<ClientIndex> viewer_index, PlannedSource source) {
@@ -84,7 +98,7 @@ void CheckModeration(const CallRecord& call, const RecordingHistory* recording, 
       }
     }
     if (recording == nullptr) continue;
-    for (const auto& [source_id, time] : recording->newest_tile_times) {
+    for (const auto& [source_id, time] : FindNewestCaptureTimes(call, *recording)) {
       const std::optional<PlannedSource> source = call.ResolveSource(source_id);
       if (!source || !IsForbidden(event, record->client_index, std::nullopt, *source)) continue;
       findings.CheckFact(time <= success_time, success_time, [&, capture_time = time] {

@@ -10,6 +10,10 @@ namespace ronde::tools {
 
 // Also measures the recording figures. `recording` is null if the history has none for a recorded call.
 void CheckRecording(const CallRecord& call, const RecordingHistory* recording, RunFindings& findings);
+// Each track has its identity's speech once, in order and at its time. Speech that a listener received is in
+// it, or under a speech gap.
+void CheckRecordedSpeech(const CallRecord& call, const RecordingHistory& recording,
+                         PromiseFindings& findings);
 // Each tile is of a member of the recording's own meeting, and a later meeting has another recording.
 void CheckRecordedMeeting(const CallRecord& call, const RecordingHistory& recording,
                           PromiseFindings& findings);

@@ -41,6 +41,7 @@ void AnalyzeCall(const CallRecord& call, const RecordingHistory* recording, RunF
   MeasureRefusedDemand(call, findings);
   if (call.call.is_recorded) CheckRecording(call, recording, findings);
   if (recording) {
+    CheckRecordedSpeech(call, *recording, findings.recording);
     CheckRecordedMeeting(call, *recording, findings.recording);
     CheckSingleWriter(*recording, findings.single_writer);
     CheckChecksums(*recording, findings.checksum);

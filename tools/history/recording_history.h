@@ -58,6 +58,23 @@ struct ReadSegmentRecord {
   RONDE_SERIALIZE(listing, read_error, frames, corrupt_frame_count, copy_count)
 };
 
+// A stamped packet of a track.
+struct RecordedSpeechRecord {
+  TimeDelta time{};  // On the recording's own timeline.
+  ParticipantId participant_id{};
+  uint32_t packet_number = 0;
+
+  RONDE_SERIALIZE(time, participant_id, packet_number)
+};
+
+struct TrackHistory {
+  std::map<std::string, std::vector<RecordedSpeechRecord>> tracks;  // By identity.
+  std::vector<ListedGapRecord> gaps;
+  TimeDelta start{};  // Of the tracks and the export.
+
+  RONDE_SERIALIZE(tracks, gaps, start)
+};
+
 // An API request that was refused or timed out.
 struct FailedAttemptRecord {
   NodeId node_id{};
@@ -84,9 +101,11 @@ struct RecordingHistory {
   // For each source that a saved frame shows, the capture time of its newest tile.
   std::map<SourceId, RunTime> newest_tile_times;
   std::vector<FailedAttemptRecord> failed_starts;
+  // Absent in a history of a release before 0.3.0, and unless everything was read.
+  std::optional<TrackHistory> speech;
 
   RONDE_SERIALIZE(call_index, recording_id, start_request_time, stop_request_time, error, polled_segments,
-                  segments, gaps, start_response_time, stopped_time, newest_tile_times, failed_starts)
+                  segments, gaps, start_response_time, stopped_time, newest_tile_times, failed_starts, speech)
 };
 
 }  // namespace ronde::tools

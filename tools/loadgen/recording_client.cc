@@ -7,7 +7,9 @@
 #include <boost/json/value_to.hpp>
 #include <map>
 
+#include "media/model/audio_packet.h"
 #include "media/stamp/h264_bitstream.h"
+#include "tools/loadgen/track_reader.h"
 #include "tools/signalling_client/json_fields.h"
 
 namespace ronde::tools {
@@ -184,13 +186,18 @@ void RecordingClient::ReadFinalListing() {
         for (const json::value& gap : GetArray(listing, "gaps")) {
           history_.gaps.push_back({GetMicroseconds(gap, "start_us"), GetMicroseconds(gap, "end_us")});
         }
+        for (const json::value& gap : GetArray(listing, "speech_gaps"))
+          speech_.gaps.push_back({GetMicroseconds(gap, "start_us"), GetMicroseconds(gap, "end_us")});
+        speech_.start = std::chrono::floor<AudioPacketCount>(
+            std::min(history_.segments.empty() ? TimeDelta::max() : history_.segments.front().listing.start,
+                     history_.gaps.empty() ? TimeDelta::max() : history_.gaps.front().start));
         read_deadline_ = scheduler_.GetNow() + kRetryDuration;
         ReadSegment(0);
       });
 }
 
 void RecordingClient::ReadSegment(size_t position) {
-  if (position == history_.segments.size()) return VerifyCopies();
+  if (position == history_.segments.size()) return ListTracks();
   const std::string target =
       fmt::format("{}/segments/{}", GetPath(), history_.segments[position].listing.index);
   api_client_.SendRequest(
@@ -202,6 +209,33 @@ void RecordingClient::ReadSegment(size_t position) {
         }
         ReadSegment(position + 1);
       });
+}
+
+void RecordingClient::ListTracks() {
+  SendRequiredRequest({"GET", GetPath() + "/tracks", "", kReadTimeout, scheduler_.GetNow() + kRetryDuration},
+                      [this](const json::value& list) {
+                        std::vector<std::string> identities;
+                        for (const json::value& track : GetArray(list, "tracks"))
+                          identities.push_back(GetString(track, "identity"));
+                        ReadTracks(std::move(identities));
+                      });
+}
+
+// A workload's identities need no percent-encoding.
+void RecordingClient::ReadTracks(std::vector<std::string> identities) {
+  if (identities.empty()) {
+    history_.speech = std::move(speech_);
+    return VerifyCopies();
+  }
+  const std::string identity = identities.back();
+  identities.pop_back();
+  api_client_.SendRequest({"GET", fmt::format("{}/tracks/{}", GetPath(), identity), "", kReadTimeout,
+                           scheduler_.GetNow() + kRetryDuration},
+                          [this, identity, identities](const Result<std::string>& file) {
+                            if (file) speech_.tracks[identity] = ReadTrack(*file, speech_.start);
+                            if (!file) history_.error = file.GetError().message;
+                            ReadTracks(identities);
+                          });
 }
 
 void RecordingClient::VerifyCopies() {

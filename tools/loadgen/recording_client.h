@@ -37,6 +37,8 @@ class RecordingClient {
   void HandleStopOutcome(const std::string& state);
   void ReadFinalListing();
   void ReadSegment(size_t position);
+  void ListTracks();
+  void ReadTracks(std::vector<std::string> identities);
   void VerifyCopies();
 
   Scheduler& scheduler_;
@@ -48,6 +50,7 @@ class RecordingClient {
   bool has_media_;
   std::set<ListedSegmentRecord> polled_segments_;
   std::vector<int> replica_indexes_;
+  TrackHistory speech_;
   Timestamp read_deadline_;
   bool is_finished_ = false;
   Timer start_timer_;

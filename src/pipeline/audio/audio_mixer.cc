@@ -9,21 +9,15 @@ namespace {
 // delay. The listeners see the wait as jitter.
 constexpr TimeDelta kTickTimeout = 40ms;
 
-// Returns the first tick from `time` on, of a clock that has a tick at `tick_time`.
-Timestamp RoundUpToTick(Timestamp time, Timestamp tick_time) {
-  return tick_time + std::chrono::ceil<AudioPacketCount>(time - tick_time);
-}
-
 }  // namespace
 
 AudioMixer::AudioMixer(Scheduler& scheduler, Counters& counters, Codec codec, MixObserver observer,
-                       TimeDelta max_delay, int channel_count)
+                       int channel_count)
     : scheduler_(scheduler),
       counters_(counters),
       codec_(codec),
       channel_count_(channel_count),
       observer_(observer),
-      max_delay_(max_delay),
       shared_bus_(counters, codec, observer, channel_count),
       tick_timer_(scheduler, [this] { MixDueTicks(); }) {}
 
@@ -43,52 +37,9 @@ void AudioMixer::AddPacket(const FramePointer& packet) {
   if (listeners_.empty()) return;
   const Timestamp now = scheduler_.GetNow();
   if (!tick_timer_.IsRunning()) tick_time_ = std::max(tick_time_, now);
-  buffers_.try_emplace(packet->participant_id, max_delay_, counters_)
+  buffers_.try_emplace(packet->participant_id, kMaxLiveDelay, counters_)
       .first->second.AddPacket(packet, now, tick_time_);
   if (now >= tick_time_ || !tick_timer_.IsRunning()) MixDueTicks();
-}
-
-std::optional<Timestamp> AudioMixer::FindPastTick(ParticipantId participant_id, Timestamp time) const {
-  if (const auto buffer = buffers_.find(participant_id); buffer != buffers_.end()) {
-    if (!buffer->second.IsEmpty()) return std::nullopt;
-    time = std::max(time, buffer->second.GetLastTickTime() + kAudioPacketDuration);
-  }
-  if (tick_timer_.IsRunning()) time = RoundUpToTick(time, tick_time_);
-  return time < scheduler_.GetNow() ? std::optional(time) : std::nullopt;
-}
-
-void AudioMixer::SkipPacket(ParticipantId participant_id, FramePosition position, Timestamp tick_time) {
-  const Timestamp now = scheduler_.GetNow();
-  buffers_.try_emplace(participant_id, max_delay_, counters_)
-      .first->second.SkipPacket(position, tick_time, now);
-  if (tick_timer_.IsRunning()) return;
-  // With the same phase, the next packet follows without a hole.
-  tick_time_ = RoundUpToTick(std::max(tick_time_, now), tick_time);
-  tick_timer_.StartAt(tick_time_);
-}
-
-std::optional<Timestamp> AudioMixer::FindLastTick(ParticipantId participant_id) const {
-  const auto buffer = buffers_.find(participant_id);
-  return buffer != buffers_.end() ? std::optional(buffer->second.GetLastTickTime()) : std::nullopt;
-}
-
-std::optional<FramePosition> AudioMixer::FindBacklogStart(ParticipantId participant_id) const {
-  const auto buffer = buffers_.find(participant_id);
-  if (buffer == buffers_.end() || !buffer->second.HasBacklog()) return std::nullopt;
-  return buffer->second.GetFirstEntry().packet->position;
-}
-
-TimeDelta AudioMixer::FlushBuffers() {
-  for (; !AreBuffersEmpty(); tick_time_ += kAudioPacketDuration) {
-    SelectInputs();
-    MixInputs();
-  }
-  buffers_.clear();
-  selector_ = AudioSelector(kMaxMixedSpeakers);
-  speakers_ = {};
-  tick_timer_.Stop();
-  const Timestamp now = scheduler_.GetNow();
-  return std::max(0us, std::exchange(tick_time_, now) - now);
 }
 
 bool AudioMixer::AreBuffersEmpty() const {

@@ -22,35 +22,17 @@ class AudioMixer {
   // Speech that would wait for longer than this is of no use in a conversation.
   static constexpr TimeDelta kMaxLiveDelay = 1s;
 
-  // `max_delay` bounds each source's jitter buffer.
   AudioMixer(Scheduler& scheduler, Counters& counters, Codec codec, MixObserver observer = nullptr,
-             TimeDelta max_delay = kMaxLiveDelay, int channel_count = 1);
+             int channel_count = 1);
 
-  // The mixer must outlive the registration. A recording listens as `ParticipantId{}`.
+  // The mixer must outlive the registration.
   Registration AddListener(ParticipantId participant_id, OutputCallback on_output);
   // `packet` is in the form that `AudioIngress` produces. Does nothing while there is no listener.
   void AddPacket(const FramePointer& packet);
-  // Returns the first tick from `time` on that follows the source's previous packets, unless it is still to
-  // come.
-  std::optional<Timestamp> FindPastTick(ParticipantId participant_id, Timestamp time) const;
-  // The source's packet at `position` is played elsewhere at `tick_time`, and its next one must follow that.
-  // The source must have no buffered packet.
-  void SkipPacket(ParticipantId participant_id, FramePosition position, Timestamp tick_time);
-  // Returns nothing if the source has had no packet for a while.
-  std::optional<Timestamp> FindLastTick(ParticipantId participant_id) const;
-  // Returns the position of the source's next packet, if `JitterBuffer::HasBacklog`.
-  std::optional<FramePosition> FindBacklogStart(ParticipantId participant_id) const;
-  // Requires a backlog of the source.
-  const std::deque<JitterBuffer::Entry>& GetBacklog(ParticipantId participant_id) const {
-    return buffers_.at(participant_id).GetEntries();
-  }
   // Drops the buffered packets of each source for which `should_discard` returns true.
   void DiscardBuffers(const std::function<bool(ParticipantId, const JitterBuffer&)>& should_discard) {
     std::erase_if(buffers_, [&](const auto& entry) { return should_discard(entry.first, entry.second); });
   }
-  // Mixes all buffered packets at once, ahead of their ticks, and restarts the clock. Returns how far the
-  // last tick was in the future.
-  TimeDelta FlushBuffers();
 
  private:
   struct Speaker {
@@ -78,7 +60,6 @@ class AudioMixer {
   const Codec codec_;
   const int channel_count_;
   const MixObserver observer_;
-  const TimeDelta max_delay_;
   std::map<ParticipantId, JitterBuffer> buffers_;
   AudioSelector selector_{kMaxMixedSpeakers};
   std::array<Speaker, kMaxMixedSpeakers> speakers_;

@@ -57,13 +57,6 @@ void JitterBuffer::AddPacket(const FramePointer& packet, Timestamp now, Timestam
   UpdateExcessDelay(now);
 }
 
-void JitterBuffer::SkipPacket(FramePosition position, Timestamp tick_time, Timestamp now) {
-  position_ = position;
-  arrival_time_ = now;
-  tick_time_ = tick_time;
-  lateness_ = {};
-}
-
 JitterBuffer::Entry JitterBuffer::TakeEntry() {
   Entry entry = std::move(entries_.front());
   entries_.pop_front();

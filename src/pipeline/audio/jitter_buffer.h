@@ -33,18 +33,12 @@ class JitterBuffer {
 
   // `next_tick_time` is the first tick that is not mixed yet. Ignores a packet that is out of order.
   void AddPacket(const FramePointer& packet, Timestamp now, Timestamp next_tick_time);
-  // The packet at `position` is played elsewhere, at `tick_time`. Requires an empty buffer.
-  void SkipPacket(FramePosition position, Timestamp tick_time, Timestamp now);
-  // Of the latest packet.
-  Timestamp GetLastTickTime() const { return tick_time_; }
   bool IsEmpty() const { return entries_.empty(); }
   // True if it holds more than any jitter needs, as after a stall.
   bool HasBacklog() const;
   bool HasEntry(Timestamp tick_time) const { return !IsEmpty() && entries_.front().tick_time <= tick_time; }
-  const std::deque<Entry>& GetEntries() const { return entries_; }
-  // These require an entry.
+  // Requires an entry.
   Entry TakeEntry();
-  const Entry& GetFirstEntry() const { return entries_.front(); }
   // True if the buffer is empty, and its jitter estimate is out of date.
   bool IsExpired(Timestamp now) const;
 

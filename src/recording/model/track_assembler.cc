@@ -20,14 +20,16 @@ constexpr TimeDelta kMaxJitter = 60ms;
 // kMinBurstProgress for kBurstTimeout, which exceeds the longest packet of a sender.
 constexpr TimeDelta kBurstTimeout = 200ms;
 constexpr TimeDelta kMinBurstProgress = 10ms;
-// The transit time follows a sender's clock that is slow by up to 2%.
+constexpr TimeDelta kInconclusiveStallTimeout = 2s;
+// The transit time follows a sender's clock that is off by up to 2%.
 constexpr int kMaxDriftDivisor = 50;
-// A speaker's distance from its due time is corrected in a pause from the first of these, in speech by one
-// packet per kCorrectionInterval from the second, and by any interruption of the speech from the third.
+// A speaker's distance from its due time is corrected in a pause from the first of these, and in speech by
+// one packet per kCorrectionInterval from the second.
 constexpr TimeDelta kMaxPauseError = 25ms;
 constexpr TimeDelta kMaxSpeechError = 40ms;
-constexpr TimeDelta kMaxError = 200ms;
 constexpr TimeDelta kCorrectionInterval = 500ms;
+// Sound without a pause for this long is not speech.
+constexpr TimeDelta kMaxBacklogDuration = 30s;
 // A speaker's transit time is kept for this long after its last packet.
 constexpr TimeDelta kSpeakerLifetime = 10min;
 
@@ -62,7 +64,7 @@ Segment TrackAssembler::CutSegment(CaptureTime min_time, CaptureTime now, bool i
   SpeechTracks tracks;
   CaptureTime start_time = now;
   for (auto& [key, speaker] : speakers_) {
-    PlaceArrivals(speaker, min_time, is_last ? CaptureTime::max() : now, tracks);
+    PlaceArrivals(speaker, min_time, now, is_last, tracks);
     if (is_last) continue;
     // A speaker that has ceased to send may have a stalled uplink.
     if (speaker.time && (!speaker.arrivals.empty() || now - speaker.last_arrival_time <= kMaxAudioLateness)) {
@@ -78,7 +80,7 @@ Segment TrackAssembler::CutSegment(CaptureTime min_time, CaptureTime now, bool i
   return segment;
 }
 
-void TrackAssembler::PlaceArrivals(Speaker& speaker, CaptureTime min_time, CaptureTime now,
+void TrackAssembler::PlaceArrivals(Speaker& speaker, CaptureTime min_time, CaptureTime now, bool is_last,
                                    SpeechTracks& tracks) {
   // For each arrival, the `least_delayed` of it and the later ones.
   std::vector<const Arrival*> least_delayed(speaker.arrivals.size());
@@ -90,7 +92,7 @@ void TrackAssembler::PlaceArrivals(Speaker& speaker, CaptureTime min_time, Captu
         arrival.GetTransitTime() - min_transit_time < kMinBurstProgress ? &arrival : least_delayed[index + 1];
   }
   for (const Arrival* reference : least_delayed) {
-    if (!UpdateTransitTime(speaker, *reference, now)) return;
+    if (!UpdateTransitTime(speaker, *reference, now, is_last)) return;
     const Arrival& arrival = speaker.arrivals.front();
     const std::optional<CaptureTime> time = PlacePacket(speaker, *arrival.packet);
     if (time && *time >= min_time && arrival.should_save)
@@ -104,21 +106,31 @@ void TrackAssembler::RemoveFirstArrival(Speaker& speaker) {
   speaker.arrivals.pop_front();
 }
 
-bool TrackAssembler::UpdateTransitTime(Speaker& speaker, const Arrival& least_delayed, CaptureTime now) {
+bool TrackAssembler::UpdateTransitTime(Speaker& speaker, const Arrival& least_delayed, CaptureTime now,
+                                       bool is_last) {
   const Arrival& arrival = speaker.arrivals.front();
   if (speaker.transit_time) {
     const TimeDelta elapsed_time =
         std::max(0us, arrival.packet->position.capture_time - speaker.capture_time);
     const TimeDelta max_transit_time = *speaker.transit_time + elapsed_time / kMaxDriftDivisor;
     if (arrival.GetTransitTime() <= max_transit_time + kMaxJitter) {
+      const TimeDelta decrease = *speaker.transit_time - arrival.GetTransitTime();
+      if (abs(decrease) <= elapsed_time / kMaxDriftDivisor)
+        speaker.clock_lead = std::max(0us, speaker.clock_lead + decrease);
       speaker.transit_time = std::min(arrival.GetTransitTime(), max_transit_time);
       return true;
     }
     if (least_delayed.GetTransitTime() <= max_transit_time + kMaxJitter) return true;
   }
-  if (now < (speaker.transit_time ? arrival.time + kMaxAudioLateness : least_delayed.time + kBurstTimeout))
+  if (!is_last &&
+      now < (speaker.transit_time ? arrival.time + kMaxAudioLateness : least_delayed.time + kBurstTimeout))
     return false;
+  // At the end of a ledger, recent packets more probably end a stall, and the next edge continues after them.
+  if (speaker.transit_time && is_last && now < arrival.time + kInconclusiveStallTimeout &&
+      least_delayed.GetTransitTime() - *speaker.transit_time <= kMaxAudioLateness)
+    return true;
   speaker.transit_time = least_delayed.GetTransitTime();
+  speaker.has_interruption = true;
   return true;
 }
 
@@ -128,16 +140,27 @@ std::optional<CaptureTime> TrackAssembler::PlacePacket(Speaker& speaker, const F
       kAudioPacketDuration,
       std::chrono::round<AudioPacketCount>(capture_time - std::exchange(speaker.capture_time, capture_time)));
   const CaptureTime due_time = capture_time + *speaker.transit_time + packet.sync_delay;
-  if (!speaker.time) return speaker.time = RoundToPacket(due_time);
+  if (!speaker.time) {
+    speaker.backlog_start_time = capture_time;
+    speaker.has_interruption = false;
+    return speaker.time = RoundToPacket(due_time);
+  }
 
   CaptureTime time = *speaker.time + step;
   const TimeDelta error = due_time - time;
   const bool is_pause = step > kAudioPacketDuration || !IsSpeechLevel(packet.audio_level);
-  if ((is_pause && abs(error) > kMaxPauseError) || error > kMaxError) {
+  if (is_pause || error >= -kMaxSpeechError) speaker.backlog_start_time = capture_time;
+  if (is_pause) speaker.clock_lead = {};
+  // Speech that a delay has queued waits for a pause, since no packet of it is surplus.
+  const bool may_correct = error > 0us || speaker.clock_lead >= kAudioPacketDuration ||
+                           capture_time - speaker.backlog_start_time > kMaxBacklogDuration;
+  if ((std::exchange(speaker.has_interruption, false) || is_pause) && abs(error) > kMaxPauseError) {
     time = RoundToPacket(due_time);
     if (IsSpeechLevel(packet.audio_level)) time = std::max(time, *speaker.time + kAudioPacketDuration);
-  } else if (abs(error) > kMaxSpeechError && capture_time - speaker.correction_time >= kCorrectionInterval) {
+  } else if (may_correct && abs(error) > kMaxSpeechError &&
+             capture_time - speaker.correction_time >= kCorrectionInterval) {
     speaker.correction_time = capture_time;
+    speaker.clock_lead = std::max(0us, speaker.clock_lead - kAudioPacketDuration);
     time += error > 0us ? kAudioPacketDuration : -kAudioPacketDuration;
   }
   if (time <= *speaker.time) return std::nullopt;

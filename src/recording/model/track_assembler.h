@@ -38,18 +38,24 @@ class TrackAssembler {
     CaptureTime last_speech_time = CaptureTime::min();  // A capture time.
     // Of a packet that is on time.
     std::optional<TimeDelta> transit_time;
+    bool has_interruption = false;  // `transit_time` has stepped since the last packet.
     // Of the last packet that was placed.
     CaptureTime capture_time;
     std::optional<CaptureTime> time;
     CaptureTime correction_time;
+    CaptureTime backlog_start_time;
+    // What a fast clock has gained since the last pause.
+    TimeDelta clock_lead{};
   };
 
   // `least_delayed` is the first of the speaker's arrivals that has about their least transit time. Returns
   // false if later packets must decide the time of the first arrival.
-  static bool UpdateTransitTime(Speaker& speaker, const Arrival& least_delayed, CaptureTime now);
+  static bool UpdateTransitTime(Speaker& speaker, const Arrival& least_delayed, CaptureTime now,
+                                bool is_last);
   // Returns nothing for a packet that is dropped to reduce the speaker's delay.
   static std::optional<CaptureTime> PlacePacket(Speaker& speaker, const Frame& packet);
-  void PlaceArrivals(Speaker& speaker, CaptureTime min_time, CaptureTime now, SpeechTracks& tracks);
+  void PlaceArrivals(Speaker& speaker, CaptureTime min_time, CaptureTime now, bool is_last,
+                     SpeechTracks& tracks);
   void RemoveFirstArrival(Speaker& speaker);
 
   // By participant and generation, each of which has its own capture timeline.

@@ -15,7 +15,9 @@ class TrackAssemblerTest : public testing::Test {
   void ScheduleSpeech(TimeDelta start_time, TimeDelta end_time, TimeDelta interval = 20ms,
                       TimeDelta earliest_arrival = 0s) {
     for (int index = 0; start_time + index * interval < end_time; ++index) {
-      Frame packet{.position = {1, capture_origin + start_time + index * 20ms}, .audio_level = audio_level};
+      Frame packet{.position = {1, capture_origin + start_time + index * 20ms},
+                   .audio_level = audio_level,
+                   .sync_delay = sync_delay};
       AppendBigEndian<uint32_t>(packet.payload, send_times.size());
       send_times.push_back(start_time + index * interval);
       arrivals.emplace(std::max(earliest_arrival, send_times.back()),
@@ -55,6 +57,7 @@ class TrackAssemblerTest : public testing::Test {
   static constexpr CaptureTime kOrigin{1'799'360'000s};
   CaptureTime capture_origin{5h};
   uint8_t audio_level = 20;
+  TimeDelta sync_delay{};
   TimeDelta min_time{};
   std::vector<TimeDelta> send_times;
   std::multimap<TimeDelta, FramePointer> arrivals;
@@ -124,7 +127,13 @@ TEST_F(TrackAssemblerTest, PlacesSpeechThatHadALastingDelayAtItsOwnTime) {
 TEST_F(TrackAssemblerTest, StopKeepsTheBacklogOfASpeakerWhoWasDelayedFromTheStart) {
   for (TimeDelta time = 1s; time < 7s; time += 20ms)
     ScheduleSpeech(time, time + 20ms, 20ms, std::min<TimeDelta>(time + 2s, 6s));
-  EXPECT_THAT(MeasureOffsetsMs(7s, /*max_dropped_count=*/6), Each(Le(2000)));
+  EXPECT_THAT(MeasureOffsetsMs(7s), Each(Le(2000)));
+}
+
+TEST_F(TrackAssemblerTest, RemovesTheBacklogOfSoundWithoutAPause) {
+  for (TimeDelta time = 0s; time < 80s; time += 20ms)
+    ScheduleSpeech(time, time + 20ms, 20ms, std::min<TimeDelta>(time + 1s, 10s));
+  EXPECT_LE(MeasureOffsetsMs(80s, /*max_dropped_count=*/50).back(), 40);
 }
 
 TEST_F(TrackAssemblerTest, RemovesTheBacklogOfALongDelayInPauses) {
@@ -149,6 +158,22 @@ TEST_F(TrackAssemblerTest, DoesNotTakePausedRtpClockForStall) {
   capture_origin -= 3s;
   ScheduleSpeech(5s, 17s);
   EXPECT_THAT(MeasureOffsetsMs(18s), Each(0));
+}
+
+TEST_F(TrackAssemblerTest, AppliesADelayForLipSyncWithoutAHoleInSpeech) {
+  ScheduleSpeech(1s, 2s);
+  sync_delay = 300ms;
+  ScheduleSpeech(2s, 4s);
+  ScheduleSpeech(5s, 6s);
+  const std::vector<int64_t> offsets_ms = MeasureOffsetsMs(7s);
+  for (size_t index = 1; index < 150; ++index) EXPECT_LE(offsets_ms[index] - offsets_ms[index - 1], 20);
+  EXPECT_THAT(std::span(offsets_ms).subspan(150), Each(300));
+}
+
+TEST_F(TrackAssemblerTest, PlacesAStallThatTheEndOfTheLedgerInterrupts) {
+  ScheduleSpeech(1s, 2s);
+  ScheduleSpeech(2s, 2100ms, 20ms, 2500ms);
+  EXPECT_THAT(MeasureOffsetsMs(2510ms), Each(0));
 }
 
 TEST_F(TrackAssemblerTest, FollowsRtpClockThatStepsForward) {

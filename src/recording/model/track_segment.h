@@ -19,6 +19,7 @@ struct SpeechPacket {
   CaptureTime time;  // On the recording's timeline, at a multiple of kAudioPacketDuration.
   uint8_t audio_level = kSilentAudioLevel;
   Bytes payload;
+  uint32_t ledger_number = 0;  // Set by the reader.
 };
 
 // The packets of each identity.

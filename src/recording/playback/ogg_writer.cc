@@ -14,6 +14,8 @@ namespace ronde {
 namespace {
 
 constexpr uint32_t kSampleRate = GetSampleRate(Codec::kOpus);
+// Far above the overlap of two sessions.
+constexpr size_t kMaxQueueLength = 1s / kAudioPacketDuration;
 
 // The headers have little-endian integers, and a 32-bit size before each list and string.
 Bytes CreateHeader(std::string_view signature, const auto&... fields) {
@@ -42,12 +44,15 @@ OggOpusWriter::~OggOpusWriter() { ogg_stream_clear(&stream_->state); }
 
 void OggOpusWriter::AppendInterval(std::span<const SpeechPacket> packets, CaptureTime start_time,
                                    AudioPacketCount duration) {
-  auto packet = std::ranges::lower_bound(packets, start_time, {}, &SpeechPacket::time);
+  auto packet = packets.begin();
   for (CaptureTime time = start_time; time < start_time + duration; time += kAudioPacketDuration) {
+    for (; packet != packets.end() && packet->time <= time; ++packet) {
+      if (queue_.size() < kMaxQueueLength) queue_.push_back(packet->payload);
+    }
     if (sample_count_ > 0) WritePacket(pending_packet_, /*should_end_page=*/false);
-    const ByteView payload =
-        packet != packets.end() && packet->time == time ? ByteView(packet++->payload) : kOpusSilence;
-    pending_packet_.assign(payload.begin(), payload.end());
+    if (queue_.empty()) queue_.emplace_back(kOpusSilence.begin(), kOpusSilence.end());
+    pending_packet_ = std::move(queue_.front());
+    queue_.pop_front();
     sample_count_ += GetPacketSampleCount(kSampleRate);
   }
 }

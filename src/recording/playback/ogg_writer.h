@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <memory>
 #include <string>
 
@@ -14,7 +15,7 @@ class OggOpusWriter {
   ~OggOpusWriter();
 
   // Appends `duration`, which starts at `start_time`. Silence fills the time without one of `packets`, which
-  // are in order.
+  // are in order. One whose time is taken delays the following ones, up to the next silence.
   void AppendInterval(std::span<const SpeechPacket> packets, CaptureTime start_time,
                       AudioPacketCount duration);
   std::string FinishFile();
@@ -26,6 +27,7 @@ class OggOpusWriter {
 
   const std::unique_ptr<Stream> stream_;
   int64_t sample_count_ = 0;
+  std::deque<Bytes> queue_;
   // It is written once it is known whether it is the last.
   Bytes pending_packet_;
   std::string file_;

@@ -28,14 +28,16 @@ constexpr size_t kMixPacketSize = 120;
 class SpeechMixer {
  public:
   SpeechMixer(const SpeechTracks& tracks, CaptureTime start_time, int slot_count) : slots_(slot_count) {
-    speakers_.reserve(tracks.size());
     for (const auto& [identity, packets] : tracks) {
-      Speaker& speaker = speakers_.emplace_back();
-      speaker.packets.resize(slot_count);
+      std::map<uint32_t, Speaker> sessions;  // By ledger.
       for (const SpeechPacket& packet : packets) {
         const int64_t index = std::chrono::floor<AudioPacketCount>(packet.time - start_time).count();
-        if (index >= 0 && index < slot_count) speaker.packets[index] = &packet;
+        if (index < 0 || index >= slot_count) continue;
+        std::vector<const SpeechPacket*>& session_packets = sessions[packet.ledger_number].packets;
+        session_packets.resize(slot_count);
+        session_packets[index] = &packet;
       }
+      for (auto& [number, speaker] : sessions) speakers_.push_back(std::move(speaker));
     }
     for (int index = 0; index < slot_count; ++index) SelectSpeakers(index);
   }

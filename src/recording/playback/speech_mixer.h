@@ -10,7 +10,7 @@ inline constexpr TimeDelta kSpeechLookback = 1s;
 inline constexpr TimeDelta kSpeechLookahead = 120ms;
 
 // Returns `packet_count` consecutive Opus packets from `start_time` on. A lone speaker's packets pass
-// unchanged. Each of `tracks` has at most one packet at a time.
+// unchanged.
 std::vector<Bytes> MixSpeech(const SpeechTracks& tracks, CaptureTime start_time, size_t packet_count);
 
 }  // namespace ronde

@@ -49,7 +49,22 @@ std::vector<uint32_t> SelectSegments(const std::vector<TrackEntry>& entries, con
   return indexes;
 }
 
-Status AddSegment(const Segment& segment, const SpeechQuery& query, CaptureTime limit, SpeechTracks& tracks) {
+// The packets of two sessions, which overlap at a handover, are not interleaved.
+void SortPackets(std::vector<SpeechPacket>& packets) {
+  std::ranges::stable_sort(packets, {}, &SpeechPacket::time);
+  for (auto begin = packets.begin(); (begin = std::ranges::adjacent_find(
+                                          begin, packets.end(), {}, &SpeechPacket::time)) != packets.end();) {
+    auto end = begin;
+    while (packets.end() - end >= 2 && end[0].time == end[1].time) end += 2;
+    const uint32_t first_number = begin != packets.begin() ? begin[-1].ledger_number : begin->ledger_number;
+    std::stable_partition(begin, end,
+                          [&](const SpeechPacket& packet) { return packet.ledger_number == first_number; });
+    begin = end;
+  }
+}
+
+Status AddSegment(const Segment& segment, uint32_t ledger_number, const SpeechQuery& query, CaptureTime limit,
+                  SpeechTracks& tracks) {
   Result<SpeechTracks> segment_tracks = DecodeTrackSegment(segment.data);
   if (!segment_tracks) return segment_tracks.GetError();
   for (auto& [identity, packets] : *segment_tracks) {
@@ -57,6 +72,7 @@ Status AddSegment(const Segment& segment, const SpeechQuery& query, CaptureTime 
       return packet.time < query.start_time || packet.time >= std::min(query.end_time, limit);
     });
     if (packets.empty() || identity != query.identity.value_or(identity)) continue;
+    for (SpeechPacket& packet : packets) packet.ledger_number = ledger_number;
     std::vector<SpeechPacket>& track = tracks[identity];
     if (!query.lists_identities) std::ranges::move(packets, std::back_inserter(track));
   }
@@ -97,12 +113,7 @@ Task<Result<SpeechTracks>> SpeechReader::CollectSpeech(const RecordingId& record
     const Status status = co_await ReadLedger(recording_id, record, number, query, tracks);
     if (!status) co_return status.GetError();
   }
-  // Two sessions of one identity can overlap briefly.
-  for (auto& [identity, packets] : tracks) {
-    std::ranges::stable_sort(
-        packets, {}, [](const SpeechPacket& packet) { return std::pair(packet.time, packet.audio_level); });
-    packets.erase(std::ranges::unique(packets, {}, &SpeechPacket::time).begin(), packets.end());
-  }
+  for (auto& [identity, packets] : tracks) SortPackets(packets);
   co_return tracks;
 }
 
@@ -181,8 +192,9 @@ Task<Status> SpeechReader::ReadLedger(const RecordingId& recording_id, const Rec
     if (!segment && (segment.GetError().code == ErrorCode::kDataCorrupted ? query.is_retry && !query.is_strict
                                                                           : is_partial))
       continue;
-    const Status status =
-        segment ? AddSegment(*segment, query, GetSpeechLimit(record, ledger), tracks) : segment.GetError();
+    const Status status = segment
+                              ? AddSegment(*segment, number, query, GetSpeechLimit(record, ledger), tracks)
+                              : segment.GetError();
     if (!status) co_return status;
   }
   co_return kOk;

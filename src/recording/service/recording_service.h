@@ -133,7 +133,7 @@ class RecordingService {
   void ReadSegment(const RecordingId& recording_id, uint64_t segment_index, Callback<Bytes> callback);
   // Returns a saved segment with all its tracks.
   void ReadStoredSegment(const RecordingId& recording_id, uint64_t segment_index, Callback<Segment> callback);
-  // Returns the saved packets of each identity, with at most one at a time and in order.
+  // Returns the saved packets of each identity, in order. Two of its sessions can overlap briefly.
   void ReadSpeech(const RecordingId& recording_id, const SpeechQuery& query, Callback<SpeechTracks> callback);
   // Reads every copy of every saved segment. Damaged copies are then repaired in the background.
   void VerifyRecording(const RecordingId& recording_id, Callback<VerificationReport> callback);
