@@ -197,6 +197,7 @@ endfunction()
 add_checker_test(
   recording_failover recording pipeline/encoding/rendition_host.cc "output->SetRecording(request"
   "if (request.admission_class != AdmissionClass::kFailover) output->SetRecording(request")
+add_checker_test(speech_gap recording recording/model/track_timeline.cc "!ledger.HasFailed()" "true")
 add_checker_test(failover_admission resume media/policy/placement.cc "if (surpluses[index] > deficit)"
                  "if (priority != AdmissionPriority::kFailover && surpluses[index] > deficit)")
 add_checker_test(composite_stall composite_deadline pipeline/encoding/compositor.cc "!output_.CheckLease()"

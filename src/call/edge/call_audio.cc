@@ -34,8 +34,7 @@ void CallAudio::ApplyState(const CallState& state) {
   std::vector<StreamLocation> locations = state.ListAudioLocations(call_id_);
   locations.push_back(location_);
   subscriptions_.SetLocations(locations);
-  if (!speech_sink_) return;
-  speech_sink_->SetRecording(state.recording_id);
+  if (speech_sink_) speech_sink_->SetRecording(state.recording_id);
 }
 
 void CallAudio::ApplySettings(const CallSettings& settings, const CallState& state) {

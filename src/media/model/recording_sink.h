@@ -41,9 +41,6 @@ class SpeechSink {
 
   // Names the call's active recording, if it has one. Until the first call, packets are held.
   virtual void SetRecording(const std::optional<std::string>& recording_id) = 0;
-  // The call may be recorded. An open track ledger continues, and otherwise packets are held until
-  // `SetRecording`.
-  virtual void AwaitRecording() = 0;
   // Takes every packet that has passed the mute check, on its arrival. `is_selected` is true if it is sent to
   // the listeners. Never blocks.
   virtual void WritePacket(const std::string& identity, const FramePointer& packet, bool is_selected) = 0;

@@ -192,6 +192,20 @@ RecordingTimeline CreateInterruptedTimeline(uint64_t segment_count, TimeDelta se
   return timeline;
 }
 
+TEST(PlaylistTest, StaysAlignedWithTheTracksThroughManyHandovers) {
+  RecordingTimeline timeline{.has_separate_audio = true};
+  for (int number = 0; number < 50; ++number) {
+    timeline.segments.push_back({.index = static_cast<uint64_t>(number) * kMaxLedgerSegments,
+                                 .start_time = kStartTime + number * 2s,
+                                 .end_time = kStartTime + (number + 1) * 2s,
+                                 .time_offset = number * 300us,
+                                 .frame_count = 60,
+                                 .has_separate_audio = true});
+  }
+  const PlaylistEntry last = CreatePlaylist(timeline, PlaylistKind::kSnapshot).entries.back();
+  EXPECT_EQ(last.speech->origin + last.start_time, timeline.segments.back().start_time);
+}
+
 TEST(PlaylistTest, ShortensGapsBeyondOneDayInTotal) {
   const Playlist playlist =
       CreatePlaylist(CreateInterruptedTimeline(3, 2s, 30 * 24h), PlaylistKind::kSnapshot);

@@ -158,7 +158,8 @@ void WithholdIncompleteEntries(CaptureTime speech_end_time, Playlist& playlist) 
 
 }  // namespace
 
-// A segment moves only by multiples of the audio packet duration, so that the audio of all entries lines up.
+// A segment with audio moves only by multiples of the audio packet duration, so that the audio of all entries
+// lines up.
 Playlist CreatePlaylist(const RecordingTimeline& timeline, PlaylistKind kind) {
   Playlist playlist{.has_ended = kind == PlaylistKind::kSnapshot ||
                                  timeline.summary.state == RecordingState::kStopped};
@@ -174,8 +175,9 @@ Playlist CreatePlaylist(const RecordingTimeline& timeline, PlaylistKind kind) {
         segment.start_time >= recovering_gap->start_time) {
       break;
     }
-    TimeDelta start_time = segment.start_time - origin - omitted_duration - segment.time_offset +
-                           ceil<AudioPacketCount>(segment.time_offset);
+    TimeDelta start_time = segment.start_time - origin - omitted_duration;
+    if (!segment.has_separate_audio)
+      start_time += ceil<AudioPacketCount>(segment.time_offset) - segment.time_offset;
     start_time += ceil<AudioPacketCount>(std::max(0us, GetEndTime(playlist) - start_time));
     const bool follows_gap =
         segment.start_time != (previous != nullptr ? previous->end_time : GetStartTime(timeline));

@@ -239,6 +239,7 @@ Result<Change> RecordingWriter::AppendLedger(RecordingRecord& record, WallTime o
     // An edge can have speech from before the stop, if it could not open its ledger earlier.
     if (!ledger_id_.IsTrack() || record.deletion_time || open_time >= *record.stop_time)
       return CreateStoppedError();
+    max_stop_delay_ = {};
     FinishLedger();
   }
   if (!ledger_id_.IsTrack()) FencePredecessors(record, config_.failed_ledger.has_value());
@@ -490,7 +491,8 @@ std::vector<NodeIdentity> RecordingWriter::SelectWriteSet() {
 // The edge learns of a stop late. A stop at the time of the start follows a backward step of the clock.
 CaptureTime RecordingWriter::GetTrackEndTime(const RecordingRecord& record) const {
   if (record.stop_time <= record.start_time) return track_end_time_;
-  return track_end_time_ - std::max(0us, finish_time_ - *record.stop_time);
+  const TimeDelta delay = finish_time_ - *record.stop_time;
+  return delay <= max_stop_delay_ ? track_end_time_ : track_end_time_ - delay;
 }
 
 bool RecordingWriter::IsFlushOverdue() const {

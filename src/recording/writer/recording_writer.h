@@ -100,6 +100,9 @@ class RecordingWriter {
   std::function<void()> on_finish_;
   CaptureTime track_end_time_;
   WallTime finish_time_;
+  // A stop is answered only after the writers of the open ledgers have finished. If that is this prompt, the
+  // speech ends with the video.
+  TimeDelta max_stop_delay_ = 500ms;
 
   std::vector<NodeIdentity> write_set_;
   // True while the metadata store may hold another write set. No segment can then be saved.

@@ -28,13 +28,9 @@ void TrackRecorder::SetRecording(const std::optional<std::string>& recording_id)
     session_.reset();
   }
   if (!recording_id) return;
-  AwaitRecording();
+  if (!session_) session_ = std::make_unique<Session>();
   session_->recording_id = recording_id;
   if (session_->first_packet_time) StartSession();
-}
-
-void TrackRecorder::AwaitRecording() {
-  if (!session_) session_ = std::make_unique<Session>();
 }
 
 void TrackRecorder::WritePacket(const std::string& identity, const FramePointer& packet, bool is_selected) {

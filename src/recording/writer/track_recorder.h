@@ -17,7 +17,6 @@ class TrackRecorder : public SpeechSink {
   ~TrackRecorder() override;
 
   void SetRecording(const std::optional<std::string>& recording_id) override;
-  void AwaitRecording() override;
   void WritePacket(const std::string& identity, const FramePointer& packet, bool is_selected) override;
   void MarkDroppedPacket() override;
 
