@@ -14,6 +14,8 @@ void CheckRecording(const CallRecord& call, const RecordingHistory* recording, R
 // it, or under a speech gap.
 void CheckRecordedSpeech(const CallRecord& call, const RecordingHistory& recording,
                          PromiseFindings& findings);
+// If every join of a call was refused, its recording waits for the next meeting.
+bool HasMeeting(const RunHistory& history, const PlannedCall& call);
 // Each tile is of a member of the recording's own meeting, and a later meeting has another recording.
 void CheckRecordedMeeting(const CallRecord& call, const RecordingHistory& recording,
                           PromiseFindings& findings);

@@ -17,7 +17,8 @@ const PlannedCall* FindCallOfParticipant(const RunHistory& history, ParticipantI
   return nullptr;
 }
 
-// If every join of a call was refused, its recording waits for the next meeting.
+}  // namespace
+
 bool HasMeeting(const RunHistory& history, const PlannedCall& call) {
   const auto has_joined = [](const ConnectionRecord& connection) {
     return connection.joined_time.has_value();
@@ -26,8 +27,6 @@ bool HasMeeting(const RunHistory& history, const PlannedCall& call) {
     return std::ranges::any_of(history.clients[index].connections, has_joined);
   });
 }
-
-}  // namespace
 
 void CheckRecordedMeeting(const CallRecord& call, const RecordingHistory& recording,
                           PromiseFindings& findings) {

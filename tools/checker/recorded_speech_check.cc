@@ -132,7 +132,9 @@ class SpeechInspector {
 
 void CheckRecordedSpeech(const CallRecord& call, const RecordingHistory& recording,
                          PromiseFindings& findings) {
-  if (recording.speech) SpeechInspector(call, recording, findings).InspectTracks();
+  // Without a meeting of its own, the recording holds the next one, which CheckRecordedMeeting covers.
+  if (recording.speech && HasMeeting(call.history, call.call))
+    SpeechInspector(call, recording, findings).InspectTracks();
 }
 
 }  // namespace ronde::tools

@@ -87,7 +87,7 @@ Registration CallAudio::AddMixListener(const Listener& listener) {
   const int channel_count = format.is_stereo ? 2 : 1;
   AudioMixer& mixer = mixers_
                           .try_emplace({codec, channel_count}, context_.scheduler, context_.counters, codec,
-                                       context_.mix_observer, AudioMixer::kMaxLiveDelay, channel_count)
+                                       context_.mix_observer, channel_count)
                           .first->second;
   return mixer.AddListener(listener.participant_id, [&connection = listener.connection, track_index,
                                                      codec](const MixOutput& output) {

@@ -26,7 +26,7 @@ TEST(StereoTest, SurvivesTranscodingLossAndASecondSpeaker) {
     simulation::SimulatedWorld world;
     simulation::SimulatedHost& host = world.AddHost();
     Counters counters;
-    AudioMixer mixer(host, counters, Codec::kOpus, nullptr, AudioMixer::kMaxLiveDelay, 2);
+    AudioMixer mixer(host, counters, Codec::kOpus, nullptr, 2);
     const auto decoder = CreateAudioDecoder(Codec::kOpus, kSampleRate, 2);
     std::array<Samples, 2> channels;
     const Registration registration = mixer.AddListener(ParticipantId{}, [&](const MixOutput& output) {
