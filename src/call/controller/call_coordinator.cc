@@ -165,10 +165,18 @@ void CallCoordinator::HandleCommand(const CommandRequest& request, std::optional
               fmt::format("the request for call_id={} has expired after {} s", call_id_, ToSeconds(age))});
   }
   const Timestamp deadline = request_time_ + request.GetTimeout() - age;
-  if (const auto* change = std::get_if<ChangeSettings>(&request.action))
-    return AddCommand(
-        request, deadline, [change = *change](const CallRecord&) { return CallCommand{change}; },
-        std::move(callback));
+  if (const auto* change = std::get_if<ChangeSettings>(&request.action)) {
+    const auto create_command = [this, change = *change](const CallRecord& record) mutable {
+      const SessionRecord* session = record.FindSession(change.identity);
+      // Just after a takeover, an open session is presumed to be connected.
+      change.is_disconnected = meeting_.IsPresenceKnown(record) &&
+                               (session != nullptr ? !presence_.IsPresent(session->id) &&
+                                                         !presence_.GetPresence(session->id).is_inherited
+                                                   : !meeting_.HasParticipants(record));
+      return CallCommand{change};
+    };
+    return AddCommand(request, deadline, create_command, std::move(callback));
+  }
   if (const auto* upload = std::get_if<ReportUpload>(&request.action))
     return AddCommand(
         request, deadline, [upload = *upload](const CallRecord&) { return CallCommand{upload}; },
@@ -228,6 +236,8 @@ void CallCoordinator::StartRecordingRequest() {
 }
 
 Task<Status> CallCoordinator::PrepareStart(RecordingId recording_id, Timestamp deadline) {
+  if (call_id_ == kArchiveCallId)
+    co_return Error{ErrorCode::kInvalidArgument, fmt::format("call_id={} is reserved", call_id_)};
   // It counts from the request's arrival, so that waiting starts fail together while etcd is down.
   const Timestamp read_deadline = recording_requests_.front().arrival_time + kCommitTimeout;
   while (FindRecord() == nullptr || !meeting_.IsPresenceKnown(*FindRecord())) {

@@ -34,7 +34,7 @@ struct CommandRequest {
 
   // The controller refuses a request that is older. Both outlast the failover of a controller, and a start
   // also the time for which its successor waits for a resume.
-  TimeDelta GetTimeout() const { return std::holds_alternative<RecordingStartRequest>(action) ? 9s : 4s; }
+  TimeDelta GetTimeout() const { return std::holds_alternative<RecordingStartRequest>(action) ? 9s : 5s; }
   RONDE_SERIALIZE(call_id, action, id, time)
 };
 

@@ -187,6 +187,17 @@ void ControllerService::RegisterCommandHandlers() {
         coordinator ? (*coordinator)->HandleDepartures(request.departures, responder)
                     : responder(coordinator.GetError());
       }));
+  registrations_.push_back(messenger.RegisterRequestHandler<CheckSessionRequest>(
+      [this](const MessageSender&, const CheckSessionRequest& request, const auto& responder) {
+        const auto entry = coordinators_.find(request.call_id);
+        if (entry == coordinators_.end() || entry->second.FindRecord() == nullptr)
+          return responder(SessionStatus());
+        CallCoordinator& coordinator = entry->second;
+        coordinator.CheckSequence(request.participant.session_number);
+        responder(
+            SessionStatus{coordinator.JudgeSession(request.participant) == CallCoordinator::Verdict::kEnded,
+                          coordinator.FindRecord()->settings.FindEviction(request.participant)});
+      }));
   registrations_.push_back(messenger.RegisterRequestHandler<SetRecordingRequest>(
       [this](const MessageSender& sender, const SetRecordingRequest& request, const auto& responder) {
         const Result<CallCoordinator*> coordinator = GetCoordinator(request.call_id, sender);

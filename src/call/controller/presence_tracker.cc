@@ -94,6 +94,12 @@ PresenceTracker::Presence PresenceTracker::GetPresence(ParticipantId participant
   return {std::min(now, entry.report_time + kReportInterval)};
 }
 
+bool PresenceTracker::IsPresent(ParticipantId participant_id) const {
+  const Presence presence = GetPresence(participant_id);
+  return !presence.loss_time ||
+         (!presence.is_inherited && context_.scheduler.GetNow() - *presence.loss_time < kResumeGracePeriod);
+}
+
 bool PresenceTracker::HasListenedFor(TimeDelta duration) const {
   const Timestamp now = context_.scheduler.GetNow();
   return now - listening_start_time_ >= duration && now - maintenance_time_ < kMaxMaintenanceInterval;

@@ -38,6 +38,8 @@ class PresenceTracker {
   bool HasLeft(ParticipantId participant_id) const { return leaves_.contains(participant_id); }
   // A session whose join is being committed is connected.
   Presence GetPresence(ParticipantId participant_id) const;
+  // Whether the session is connected, or has been lost for less than its grace period.
+  bool IsPresent(ParticipantId participant_id) const;
   // Whether this node has been able to hear the edges for `duration`. Until then their silence says nothing.
   bool HasListenedFor(TimeDelta duration) const;
   // Appends a ResumeSession without `absence`.

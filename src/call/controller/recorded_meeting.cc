@@ -101,11 +101,8 @@ bool RecordedMeeting::IsPresenceKnown(const CallRecord& record) const {
 }
 
 bool RecordedMeeting::HasParticipants(const CallRecord& record) const {
-  return std::ranges::any_of(record.GetSessions(), [this](const auto& entry) {
-    const PresenceTracker::Presence presence = presence_.GetPresence(entry.first);
-    return !presence.loss_time ||
-           (!presence.is_inherited && context_.scheduler.GetNow() - *presence.loss_time < kResumeGracePeriod);
-  });
+  return std::ranges::any_of(record.GetSessions(),
+                             [this](const auto& entry) { return presence_.IsPresent(entry.first); });
 }
 
 std::optional<Absence> RecordedMeeting::FindAbsence(const CallRecord& record) const {

@@ -10,6 +10,7 @@ namespace {
 constexpr TimeDelta kJoinTimeout = 10s;
 // The refusal must reach the SDK before its own timeout of 1 s.
 constexpr TimeDelta kCommitTimeout = 850ms;
+constexpr TimeDelta kSessionCheckTimeout = 100ms;
 // Outlasts the failover of a controller, because a WHIP client may not try again.
 constexpr TimeDelta kHttpCommitTimeout = 3s;
 // On a slower link, a handover's two connections compete, and the new one's estimate falls.
@@ -162,8 +163,24 @@ Status ClientConnection::PrepareSession(const JoinRequest& join) {
     if (!track_index) return track_index.GetError();
     offer.track_indexes.push_back(*track_index);
   }
-  if (join.resume) return StartSession(join, std::move(offer));
+  if (join.resume && !join.resume->is_handover) return StartSession(join, std::move(offer));
   is_joining_ = true;
+  if (join.resume) {
+    // A handover can wait for a refusal, which a failover gets only after its answer.
+    host_.context.messenger.Call(
+        SelectController(host_.context.membership, admission_.call_id).id,
+        CheckSessionRequest{admission_.call_id, admission_.participant}, kSessionCheckTimeout,
+        guard_.Bind([this, join, offer = std::move(offer)](const Result<SessionStatus>& status) {
+          is_joining_ = false;
+          if (IsClosing()) return;
+          if (status && status->eviction) return Evict(*status->eviction);
+          if (status && status->has_ended)
+            return CloseWithError(
+                {ErrorCode::kConflict, "the resume token's participant has left the call, or was replaced"});
+          if (const Status started = StartSession(join, offer); !started) CloseWithError(started.GetError());
+        }));
+    return kOk;
+  }
   EdgeCall& call = host_.get_call(admission_.call_id);
   pending_join_ = call.CommitJoin(admission_.participant,
                                   std::ranges::any_of(join.sources, &SourceDeclaration::is_enabled),

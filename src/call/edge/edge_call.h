@@ -117,6 +117,7 @@ class EdgeCall {
   const std::shared_ptr<const CompositeFrameTiles>& GetTiles(const FramePointer& composite_frame);
 
   size_t CountMembers() const;
+  bool HasPendingJoins() const { return session_link_.HasJoins(); }
   // See `QueryOrphanedCallRequest`.
   bool IsOrphaned() const;
   size_t CountSenders() const;

@@ -90,7 +90,7 @@ void EdgeService::HandleMembershipChange() {
 
 bool EdgeService::HasMembers(const CallId& call_id) const {
   const auto call = calls_.find(call_id);
-  return call != calls_.end() && call->second.CountMembers() > 0;
+  return call != calls_.end() && (call->second.CountMembers() > 0 || call->second.HasPendingJoins());
 }
 
 bool EdgeService::HasReportedAllCalls(NodeId controller_id) {

@@ -27,6 +27,7 @@ class SessionLink {
   void CommitDeparture(const Participant& participant, Departure::Type type, TimeDelta age = {},
                        TimeDelta uncertainty = {});
   void HandleMembershipChange();
+  bool HasJoins() const { return !joins_.empty(); }
   bool IsIdle() const { return joins_.empty() && leaves_.empty(); }
 
  private:

@@ -1,6 +1,6 @@
 #pragma once
 
-// What an edge asks a call's controller to commit. Each response follows the commit.
+// What an edge asks a call's controller to commit. A response follows the commit.
 
 #include "call/protocol/call_settings.h"
 #include "cluster/membership/message.h"
@@ -57,6 +57,24 @@ struct LeaveCallRequest {
   std::vector<Departure> departures;
 
   RONDE_SERIALIZE(call_id, departures)
+};
+
+struct SessionStatus {
+  bool has_ended = false;
+  std::optional<DepartureReason> eviction;
+
+  RONDE_SERIALIZE(has_ended, eviction)
+};
+
+// Answered from the controller's record as far as it has one, so only an end is certain.
+struct CheckSessionRequest {
+  static constexpr MessageType kType{"call.check_session", Lane::kControl};
+  using Response = SessionStatus;
+
+  CallId call_id;
+  Participant participant;
+
+  RONDE_SERIALIZE(call_id, participant)
 };
 
 // A participant with the grant starts or stops the call's recording.

@@ -64,6 +64,8 @@ struct ChangeSettings {
   SourceKind kind = SourceKind::kMicrophone;
   bool is_muted = true;
   std::optional<CompositeLayout> layout;
+  // Set by the controller: the sessions that `was_connected` counts have lost their connections.
+  bool is_disconnected = false;
 
   RONDE_SERIALIZE(action, identity, ttl, kind, is_muted, layout)
 };

@@ -34,6 +34,7 @@ Status Apply(Transition& transition, const ChangeSettings& command) {
   transition.changes.result.was_connected = command.identity.empty()
                                                 ? transition.record.GetOpenSessionCount() > 0
                                                 : session != nullptr && !session->timeout;
+  if (command.is_disconnected) transition.changes.result.was_connected = false;
   auto& muted_kinds = settings.muted_kinds_by_identity;
   switch (command.action) {
     case SettingsAction::kCreate:

@@ -5,6 +5,7 @@
 #include <boost/json/serialize.hpp>
 
 #include "call/controller/command_client.h"
+#include "call/protocol/control_plane_error.h"
 #include "call/protocol/controller_link.h"
 #include "gateway/api/call_json.h"
 #include "gateway/api/explanation_json.h"
@@ -185,6 +186,8 @@ CallRoutes::Response CallRoutes::RequestRecordingStop(ApiRequest request) {
   if (const Status status = request.CheckNoArguments(); !status) co_return status.GetError();
   const RecordingId recording_id = request.path_parameters.at("id");
   Result<RecordingSummary> summary = co_await recording_service_.ReadSummary(recording_id);
+  if (!summary && summary.GetError().code == ErrorCode::kUnavailable)
+    co_return MakeControlPlaneError(summary.GetError().message);
   if (!summary) co_return summary.GetError();
   if (!summary->stop_time) {
     const CommandRequest::Action stop = RecordingStopRequest{recording_id};

@@ -66,8 +66,6 @@ Result<CallId> ParseStartRequest(const ApiRequest& request) {
     return Error{ErrorCode::kInvalidArgument, "the request body needs the string field \"call_id\""};
   const CallId value(call_id->get_string());
   if (const Status status = ValidateCallId(value); !status) return status.GetError();
-  if (value == kArchiveCallId)
-    return Error{ErrorCode::kInvalidArgument, fmt::format("call_id={} is reserved", value)};
   return value;
 }
 
