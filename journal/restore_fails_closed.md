@@ -28,6 +28,8 @@ Wrong guesses:
 - Merging the copies is not enough. Copies do not order the moves of a fragment, so the backup's replica set wins, and 0.2.1 answered 503 until repair had corrected it.
   Behind the gate repair cannot run, and an archive page whose three nodes were replaced would have blocked every report. Now a node adds itself to each fragment of which it
   has segments, pages first, and repair later reduces the set to three.
+- A restored call first stopped its recording's record in the transaction that ended its meeting. Behind the gate that write waits, and so would every join of the call. It now sends only the event.
+- The migration of a restored backup of 0.2.1 needs the catalog, and the node served no request before the migration had ended, so the command could never arrive. That one route is now served during it.
 - `ListCopies` skipped a file that it could not read. For a report, that is unknown taken as absent.
 
 ## Tokens

@@ -316,5 +316,23 @@ TEST_P(InterruptedUpgradeTest, HasTheSameResult) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, InterruptedUpgradeTest, testing::Range(1, simulation::GetSeedCount(6) + 1));
 
+TEST_F(UpgradeTest, MigratesRestoredBackupOfTheEarlierReleaseOnceTheCatalogIsComplete) {
+  RestoreBackup(world_.GetMetadataService().TakeSnapshot());
+  StartNodes({0, 1, 2, 3, 4});
+  world_.RunFor(60s);
+  EXPECT_THAT(json::serialize(RequestJson("GET", "/v1/recordings", "", 503)),
+              HasSubstr("ronde cluster restore"));
+  CompleteCatalog();
+  world_.RunFor(20s);
+  EXPECT_EQ(DescribeRecording("/v1/recordings/stopped-1a3186bae682ae48"),
+            R"("stopped" "ok" "requested" 1800001009226500 1)");
+  const json::value interrupted = RequestJson("GET", "/v1/recordings/running-1a3186bb67058780");
+  EXPECT_EQ(interrupted.at("stop_reason"), "catalog_restored");
+  EXPECT_EQ(interrupted.at("segments").as_array().size(), 12);
+  EXPECT_EQ(RequestJson("GET", kWaitingRecording).at("stop_reason"), "catalog_restored");
+  ExpectSettings();
+  EXPECT_THAT(ListOldKeysAndFiles(), IsEmpty());
+}
+
 }  // namespace
 }  // namespace ronde::tools

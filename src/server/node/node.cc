@@ -6,6 +6,7 @@
 #include "call/signalling/node_messages.h"
 #include "call/signalling/web_socket_client.h"
 #include "cluster/metadata/node_metadata_store.h"
+#include "gateway/api/restore_route.h"
 #include "server/node/node_incarnation.h"
 #include "server/upgrade/upgrade.h"
 
@@ -103,8 +104,18 @@ void Node::HandleRequest(HttpRequest request, HttpResponder responder) {
                                         : file->second);
   }
   if (!incarnation_ && upgrade_ && upgrade_->IsInProgress()) {
+    // The migration of a restored backup waits for the recording catalog.
+    RecordingService& recording_service = upgrade_->GetRecordingService();
+    if (path == "/v1/cluster/restore") {
+      HttpRouter router(keys_.api_key);
+      AddRestoreRoute(router, recording_service);
+      return router.HandleRequest(std::move(request), std::move(responder));
+    }
     return responder(MakeErrorResponse(
-        {ErrorCode::kUnavailable, "the cluster is migrating the data of its previous release"}));
+        {ErrorCode::kUnavailable,
+         fmt::format(
+             "the cluster is migrating the data of its previous release{}",
+             recording_service.IsCatalogComplete() ? "" : R"(, and waits for "ronde cluster restore")")}));
   }
   if (!incarnation_) {
     const bool shows_problem = membership_agent_ && HasApiKey(request, keys_.api_key);

@@ -27,6 +27,8 @@ class Upgrade {
   Upgrade(const RecordingEnvironment& environment, bool has_webhooks, std::function<void()> on_finished);
 
   bool IsInProgress() const { return recording_service_.has_value(); }
+  // Only while the upgrade is in progress.
+  RecordingService& GetRecordingService() { return *recording_service_; }
   // Call after `on_finished`. `recording_service` must outlive this object.
   void MigrateRemainingFiles(RecordingService& recording_service);
 
