@@ -26,7 +26,7 @@ Of seeds 1 to 300, 186 failed, where the earlier checks fail 6 of 20,000. Each r
 | 34 | A join is admitted without etcd, which that release allowed |
 | 15 | `timeout` for a participant that was absent for less than 20 s |
 | 4 | An admitted participant has no event, as when its identity joins twice within milliseconds |
-| 4 | A recording stops for `participants_left` after the next `joined` |
+| 4 | A recording stops for `participants_left` after the next `joined`, which turned out to be allowed |
 | 2 | A second `call.started` without an end |
 | 2 | A replaced session resumes |
 | 1 | Two sessions of one identity in the wrong order |
@@ -37,3 +37,15 @@ Of seeds 1 to 300, 186 failed, where the earlier checks fail 6 of 20,000. Each r
 - **A mute outlasts the call's end.** Only removals are promised to outlast a new creation, so the checker allows both.
 - **A conflict on a resume was the product's fault.** The script had given one token and generation to two clients.
 - **A refused join never has events.** A node that cannot learn a commit's outcome must still answer. The checker allows such a session only near a fault, and not if etcd stayed down.
+- **A recording must not stop while anybody is connected.** Whoever joins after all earlier participants were lost is not part of its meeting.
+- **A closed session never resumes.** A resume needs no etcd, so a node that a fault cuts off from the commit of a leave or a replacement admits from the state that it has. The checker
+  allows that until 3 s after the fault, and then demands that the connection is closed. A confirmed removal or end allows nothing.
+
+## What it found in the state machine
+
+| Found by | Fault | Fix |
+|---|---|---|
+| Reading for `models/call_state.pml`, then 3 of 800 seeds | After an unknown outcome, the store repeats its joins. One whose session the same batch had replaced opened it again: two `joined` for one ID. | The head remembers the sessions that it closed in the last 10 s. Command IDs would have limited a batch to four joins. |
+| 8 of 800 seeds, with the staleness above | An edge admitted any resume after 300 ms without the controller's answer. | The timer is gone. A participant whom the edge's state lists is still admitted at once. |
+| `control_plane_outage.toml` | Without etcd, a room's INVITE got no answer, and its abandoned INVITEs later replaced its session. | A refusal with status 503 |
+| 3 of 800 seeds | Waiting starts of a recording failed one after another, the last after 9 s. | Each deadline counts from its request's arrival. |

@@ -115,11 +115,14 @@ class AdmissionCheck {
   void CheckError(const LoggedConnection& connection, const LoggedSession* session) {
     const RunTime start = session == nullptr ? connection.send_time : session->join_time;
     const RunTime end = *connection.record->error_time;
-    if (connection.error_reason == "removed") {
+    if (connection.error_code == "unauthenticated") {
+      Require(log_.OverlapsRestore(start - kResumeDeadline, end), connection,
+              "was refused its token without a restore");
+    } else if (connection.error_reason == "removed") {
       Require(log_.GetIdentity(connection.identity).is_removed.IsPossible(true, start, end), connection,
               "was told of a removal that was not in effect");
     } else if (connection.error_reason == "call_ended") {
-      Require(log_.is_ended.IsPossible(true, start, end), connection,
+      Require(log_.is_ended.IsPossible(true, start, end) || log_.OverlapsRestore(start, end), connection,
               "was told of an end that was not in effect");
     } else if (connection.error_code == "conflict") {
       Require(CanConflict(connection, session, end), connection,

@@ -156,6 +156,9 @@ class ResponseCheck {
   }
 
   RunTime FindStopTime(const LoggedRecording& recording) const {
+    if (log_.restore && recording.start_confirm_time < log_.restore->return_time &&
+        start_ > log_.restore->return_time)
+      return log_.restore->rebuild_time;
     return std::min(recording.is_stop_requested.FindConfirmedSet(RunTime::min()),
                     log_.is_ended.FindConfirmedSet(recording.start_confirm_time));
   }

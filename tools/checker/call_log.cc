@@ -116,6 +116,28 @@ void AddReopenings(CallLog& log) {
   }
 }
 
+// A flag whose changes were all confirmed before the backup keeps its value.
+void AddRestore(const RunHistory& history, CallLog& log) {
+  for (const NodeEventRecord& event : history.node_events) {
+    const std::optional<RunTime> backup_time = history.plan.events[event.event_index].definition.backup_time;
+    if (backup_time && event.undo_time)
+      log.restore = {*backup_time, event.apply_time, *event.undo_time,
+                     event.rebuild_time.value_or(history.plan.workload.duration)};
+  }
+  if (!log.restore) return;
+  const auto revert_flag = [&restore = *log.restore](FlagHistory& flag) {
+    for (const bool value : {false, true}) {
+      if (flag.IsPossible(value, restore.backup_time, restore.backup_time))
+        flag.AddWrite({value, restore.return_time, restore.return_time, /*is_optional=*/true});
+    }
+  };
+  revert_flag(log.is_ended);
+  for (auto& [name, identity] : log.identities) {
+    revert_flag(identity.is_removed);
+    revert_flag(identity.is_camera_muted);
+  }
+}
+
 void AddPlannedCalls(const RunHistory& history, std::map<CallId, CallLog>& logs, PromiseFindings& findings) {
   const RunPlan& plan = history.plan;
   const auto get_log = [&](uint32_t call_index) -> CallLog& { return logs[plan.calls[call_index].call_id]; };
@@ -174,10 +196,15 @@ void AddWebhooks(const RunHistory& history, std::map<CallId, CallLog>& logs, Pro
                                     json::serialize(event);
                            });
         const auto [first, is_new] = events_by_id.try_emplace(GetString(event, "id"), event);
-        findings.CheckFact(first->second == event, request.time, [&, &first_event = first->second] {
-          return fmt::format("two events have one ID: {} and {}", json::serialize(first_event),
-                             json::serialize(event));
-        });
+        // A restore closes the backup's sessions, meetings and recordings a second time.
+        const bool is_restored = log != logs.end() &&
+                                 log->second.OverlapsRestore(RunTime::min(), request.time) &&
+                                 event.as_object().contains("reason");
+        findings.CheckFact(first->second == event || is_restored, request.time,
+                           [&, &first_event = first->second] {
+                             return fmt::format("two events have one ID: {} and {}",
+                                                json::serialize(first_event), json::serialize(event));
+                           });
         if (is_new && log != logs.end()) log->second.events.push_back(ReadEvent(event, request.time));
       }
     });
@@ -210,7 +237,7 @@ const LoggedSession* CallLog::FindSession(ParticipantId participant_id) const {
 }
 
 bool CallLog::CanBeExpelled(const LoggedSession& session, RunTime time) const {
-  return is_ended.IsPossible(true, session.join_time, time) ||
+  return OverlapsRestore(session.join_time, time) || is_ended.IsPossible(true, session.join_time, time) ||
          GetIdentity(session.identity).is_removed.IsPossible(true, session.join_time, time);
 }
 
@@ -229,8 +256,10 @@ bool CallLog::CanBeReplaced(const LoggedSession& session, RunTime time) const {
 
 RunTime CallLog::FindExpulsionTime(const LoggedSession& session) const {
   if (!session.admitted_time) return RunTime::max();
-  return std::min(is_ended.FindConfirmedSet(*session.admitted_time),
-                  GetIdentity(session.identity).is_removed.FindConfirmedSet(*session.admitted_time));
+  const bool is_restored = restore && *session.admitted_time < restore->return_time;
+  return std::min({is_ended.FindConfirmedSet(*session.admitted_time),
+                   GetIdentity(session.identity).is_removed.FindConfirmedSet(*session.admitted_time),
+                   is_restored ? restore->rebuild_time : RunTime::max()});
 }
 
 std::map<CallId, CallLog> CreateCallLogs(const RunHistory& history, RunFindings& findings) {
@@ -248,6 +277,7 @@ std::map<CallId, CallLog> CreateCallLogs(const RunHistory& history, RunFindings&
     }
     for (const ApiRequestRecord& request : log.script->requests) AddRequest(request, log, findings.api);
     AddReopenings(log);
+    AddRestore(history, log);
     // The reader stops the remaining recordings after the run.
     for (const ScriptRecordingRecord& recording : log.script->recordings)
       log.recordings[recording.recording_id].is_stop_requested.AddWrite({true, workload.duration});

@@ -64,19 +64,33 @@ struct LoggedRecording {
   FlagHistory is_stop_requested;
 };
 
+// A restore of etcd.
+struct LoggedRestore {
+  RunTime backup_time{};
+  RunTime outage_time{};
+  RunTime return_time{};
+  RunTime rebuild_time{};
+};
+
 struct CallLog {
   std::string DescribeSession(const LoggedSession& session) const;
   std::string DescribeConnection(const LoggedConnection& connection) const;
   const LoggedIdentity& GetIdentity(const std::string& identity) const;
   const LoggedSession* FindSession(ParticipantId participant_id) const;
 
-  // Whether a removal, an end or another join of its identity can have ended `session` by `time`.
+  // Whether a restore of etcd can have taken effect in [start, end].
+  bool OverlapsRestore(RunTime start, RunTime end) const {
+    return restore && start <= restore->rebuild_time && end >= restore->return_time;
+  }
+  // Whether a removal, an end, a restore or another join of its identity can have ended `session` by `time`.
   bool CanBeExpelled(const LoggedSession& session, RunTime time) const;
   bool CanBeReplaced(const LoggedSession& session, RunTime time) const;
-  // Returns when an API answer had confirmed that `session` is removed or its call ended, or the maximum.
+  // Returns when an API answer had confirmed that `session` is removed or its call ended, or when a restore
+  // had ended it, or the maximum.
   RunTime FindExpulsionTime(const LoggedSession& session) const;
 
   CallId call_id;
+  std::optional<LoggedRestore> restore;  // A run has at most one.
   const ScriptHistory* script = nullptr;
   std::deque<LoggedConnection> connections;
   std::map<ParticipantId, LoggedSession> sessions;

@@ -31,8 +31,12 @@ constexpr TimeDelta kMinFailingDiskDelay = 200ms;
 constexpr TimeDelta kMinLeaseBreakingDelay = 100ms;
 constexpr double kMinLeaseBreakingLossPercent = 20;
 
+RunTime GetEndTime(const NodeEventRecord& event) {
+  return event.rebuild_time.value_or(event.undo_time.value_or(kNeverTime));
+}
+
 bool IsInEffect(const NodeEventRecord& event, RunTime start, RunTime end) {
-  return event.apply_time <= end && start < event.undo_time.value_or(RunTime::max());
+  return event.apply_time <= end && (start < GetEndTime(event) || !event.undo_time);
 }
 
 bool RemovesHosts(const WorkloadEvent& event) {
@@ -167,8 +171,7 @@ bool ClusterTimeline::HasNodeFault(RunTime start, RunTime end) const {
 RunTime ClusterTimeline::FindRecoveryTime(RunTime time, TimeDelta margin) const {
   // The events are in the order of their application.
   for (const NodeEventRecord& event : history_.node_events) {
-    if (IsInEffect(event, time - margin, time + margin))
-      time = std::max(time, event.undo_time.value_or(kNeverTime) + margin);
+    if (IsInEffect(event, time - margin, time + margin)) time = std::max(time, GetEndTime(event) + margin);
   }
   return time;
 }

@@ -8,6 +8,8 @@ namespace {
 
 // From docs/integrate/recording.md: a meeting ends this long after its last leave.
 constexpr TimeDelta kRejoinTimeout = 10s;
+// A lost connection counts as present for 5 s.
+constexpr TimeDelta kResumeGraceTime = 6s;
 // For a leave to cross the client's link and be committed, without a fault.
 constexpr TimeDelta kLeaveDelay = 1s;
 // A frame that was captured this long before a mute's end can reach its node after it.
@@ -97,6 +99,9 @@ class RecordingCheck {
             "has a frame from after its stop");
     Require(last_time <= log_.is_ended.FindConfirmedSet(recording_.start_confirm_time), last_time,
             "has a frame from after the call's end");
+    Require(
+        !log_.restore || first_time > log_.restore->return_time || last_time <= log_.restore->rebuild_time,
+        last_time, "continues after a restore");
     Require(last_time < FindNextMeetingTime(log_, cluster_, first_time), last_time, "covers two meetings");
   }
 
@@ -109,10 +114,11 @@ class RecordingCheck {
           {*connection.admitted_time, *connection.record->connected_time, recording_.start_confirm_time});
       const RunTime end = start + kStartupAllowance + kInFlightAllowance;
       const LoggedSession& session = *log_.FindSession(connection.participant_id);
-      if (connection.end_time < end || !IsOwnMeeting(session) ||
+      if (connection.end_time < end || !IsOwnMeeting(connection) ||
           recording_.is_stop_requested.IsPossible(true, 0s, end) ||
           log_.is_ended.IsPossible(true, recording_.start_send_time, end) ||
-          log_.CanBeExpelled(session, end) || log_.CanBeReplaced(session, end) ||
+          log_.OverlapsRestore(recording_.start_send_time, end) || log_.CanBeExpelled(session, end) ||
+          log_.CanBeReplaced(session, end) ||
           log_.GetIdentity(session.identity).is_camera_muted.IsPossible(true, start, end) ||
           cluster_.HasFault(start - kAnswerDeadline, end + kResumeDeadline) ||
           cluster_.IsBudgetExhausted(SlotRequestClass::kComposite, start, end))
@@ -131,18 +137,26 @@ class RecordingCheck {
     });
   }
 
-  // True if the call cannot have become empty between the recording's start and the admission of `session`.
-  bool IsOwnMeeting(const LoggedSession& session) const {
+  // True if the call cannot have become empty between the recording's start and the admission of
+  // `connection`.
+  bool IsOwnMeeting(const LoggedConnection& connection) const {
     const auto is_present_throughout = [&](const LoggedConnection& other) {
       if (!other.admitted_time || *other.admitted_time > recording_.start_send_time ||
-          other.end_time < *session.admitted_time + kLeaveDelay)
+          other.end_time < *connection.admitted_time + kLeaveDelay)
         return false;
       const LoggedSession& other_session = *log_.FindSession(other.participant_id);
-      return !log_.CanBeExpelled(other_session, *session.admitted_time) &&
-             !log_.CanBeReplaced(other_session, *session.admitted_time);
+      return !log_.CanBeExpelled(other_session, *connection.admitted_time) &&
+             !log_.CanBeReplaced(other_session, *connection.admitted_time);
     };
-    const bool is_first_session = log_.connections.front().participant_id == session.participant_id;
-    return *session.admitted_time <= recording_.start_send_time || is_first_session ||
+    // A start in an empty call waits for the next join or resume.
+    const auto can_precede = [&](const LoggedConnection& other) {
+      return other.end_time + kResumeGraceTime > recording_.start_send_time &&
+             other.send_time < *connection.admitted_time && &other != &connection;
+    };
+    const bool is_first_session =
+        std::ranges::none_of(log_.connections, can_precede) &&
+        !cluster_.HasFault(recording_.start_send_time - kResumeGraceTime, *connection.admitted_time);
+    return *connection.admitted_time <= recording_.start_send_time || is_first_session ||
            std::ranges::any_of(log_.connections, is_present_throughout);
   }
 

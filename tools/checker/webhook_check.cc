@@ -33,6 +33,7 @@ class WebhookCheck {
       Require(recording_states_.try_emplace(event.recording_id, "").second, event,
               "is not its recording's first event");
       Require(log_.is_recording_requested.IsPossible(true, 0s, event.time), event, "was not requested");
+      first_participants_[event.recording_id] = open_participants_;
     } else if (event.type == "recording.stopped") {
       ApplyRecordingStop(event);
     } else if (event.type.starts_with("recording.")) {
@@ -41,6 +42,31 @@ class WebhookCheck {
       // No workload reaches the limits that `events.lost` announces.
       Require(event.type == "call.recovered", event, "is unexpected");
     }
+  }
+
+  // Later events of what began before the restore have no order, and only those of the backup must arrive.
+  void ApplyRestore() {
+    for (const auto& [participant_id, reason] : leave_reasons_) {
+      const auto is_early_join = [&, id = participant_id](const LoggedEvent& event) {
+        return event.participant_id == id && event.time < log_.restore->backup_time;
+      };
+      const auto is_leave = [id = participant_id](const LoggedEvent& event) {
+        return event.participant_id == id && event.type == "participant.left";
+      };
+      const auto join = std::ranges::find_if(log_.events, is_early_join);
+      if (join != log_.events.end())
+        Require(std::ranges::any_of(log_.events, is_leave), *join, "has no leave after a restore");
+    }
+    is_restored_ = true;
+    is_started_ = false;
+    open_participants_.clear();
+    recording_states_.clear();
+  }
+
+  bool IsCheckedAfterRestore(const LoggedEvent& event) const {
+    const LoggedSession* session = log_.FindSession(event.participant_id);
+    return (session != nullptr && !PredatesRestore(*session)) ||
+           (!event.recording_id.empty() && !PredatesRestore(event.recording_id));
   }
 
   void CheckCompleteness(RunTime time) {
@@ -53,7 +79,7 @@ class WebhookCheck {
     for (const auto& [identity, participant_id] : open_participants_)
       require(false, identity, "participant.left");
     for (const auto& [participant_id, session] : log_.sessions) {
-      if (session.admitted_time)
+      if (session.admitted_time && !PredatesRestore(session))
         require(leave_reasons_.contains(participant_id),
                 fmt::format("{} participant_id={}", session.identity, ToInteger(participant_id)),
                 "participant.joined");
@@ -61,7 +87,7 @@ class WebhookCheck {
     for (const auto& [id, stop_reason] : recording_states_)
       require(!stop_reason.empty(), id, "recording.stopped");
     for (const auto& [id, recording] : log_.recordings)
-      require(recording_states_.contains(id), id, "recording.started");
+      require(recording_states_.contains(id) || PredatesRestore(id), id, "recording.started");
     for (const auto& [participant_id, session] : log_.sessions) CheckReturnAfterTimeout(session);
     if (log_.script == nullptr || !log_.script->error.empty()) return;
     for (const auto& entry : recording_states_) {
@@ -84,6 +110,16 @@ class WebhookCheck {
     });
   }
 
+  bool PredatesRestore(const LoggedSession& session) const {
+    return log_.restore && session.join_time < log_.restore->return_time;
+  }
+  bool PredatesRestore(const std::string& recording_id) const {
+    const auto recording = log_.recordings.find(recording_id);
+    return log_.restore &&
+           (recording == log_.recordings.end() || recording->second.start_confirm_time == RunTime::max() ||
+            recording->second.start_send_time < log_.restore->return_time);
+  }
+
   void ApplyCallEnd(const LoggedEvent& event) {
     Require(std::exchange(is_started_, false), event, "has no start");
     Require(has_participant_, event, "ends a meeting that nobody joined");
@@ -96,7 +132,7 @@ class WebhookCheck {
   }
 
   void ApplyJoin(const LoggedEvent& event) {
-    Require(is_started_, event, "is outside a meeting");
+    Require(is_started_ || is_restored_, event, "is outside a meeting");
     has_participant_ = true;
     Require(!open_participants_.contains(event.identity), event,
             "precedes the leave of its identity's earlier session");
@@ -228,7 +264,8 @@ class WebhookCheck {
       Require(log_.is_ended.IsPossible(true, 0s, event.time), event, "no end was requested");
     } else if (event.reason == "participants_left") {
       const auto is_connected = [&](const auto& entry) { return IsConnectedUntil(entry.second, event.time); };
-      Require(std::ranges::none_of(open_participants_, is_connected), event, "the meeting has participants");
+      Require(std::ranges::none_of(first_participants_[event.recording_id], is_connected), event,
+              "the meeting has participants");
     } else {
       Require(event.reason == "participants_lost", event, "has a reason that the run did not cause");
     }
@@ -239,9 +276,12 @@ class WebhookCheck {
   PromiseFindings& findings_;
   bool is_started_ = false;
   bool has_participant_ = false;
+  bool is_restored_ = false;
   std::map<std::string, ParticipantId> open_participants_;
   std::map<ParticipantId, std::string> leave_reasons_;   // Empty while the session is open.
   std::map<std::string, std::string> recording_states_;  // The stop reason, or empty while it runs.
+  // Those at each recording's start. A later one is not recorded if all of them were lost by then.
+  std::map<std::string, std::map<std::string, ParticipantId>> first_participants_;
   RunTime latest_join_time_ = RunTime::min();
   RunTime last_leave_time_ = RunTime::min();
 };
@@ -251,7 +291,13 @@ class WebhookCheck {
 void CheckWebhooks(const CallLog& log, const ClusterTimeline& cluster, RunTime run_duration,
                    PromiseFindings& findings) {
   WebhookCheck check(log, cluster, findings);
-  for (const LoggedEvent& event : log.events) check.ApplyEvent(event);
+  auto event = log.events.begin();
+  for (; event != log.events.end() && !log.OverlapsRestore(RunTime::min(), event->time); ++event)
+    check.ApplyEvent(*event);
+  if (log.restore) check.ApplyRestore();
+  for (; event != log.events.end(); ++event) {
+    if (check.IsCheckedAfterRestore(*event)) check.ApplyEvent(*event);
+  }
   // Events wait for the end of an outage.
   if (!cluster.IsOutage(RunTime::max() - 1s)) check.CheckCompleteness(run_duration);
 }

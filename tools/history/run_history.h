@@ -24,8 +24,10 @@ struct NodeEventRecord {
   std::optional<RunTime> undo_time;  // Taken just after the undo.
   std::vector<NodeId> node_ids;      // For kPartitionLink: the target, then its peers.
   std::vector<uint32_t> control_host_indexes;
+  // After a restore of etcd: when the cluster reported its catalog as complete.
+  std::optional<RunTime> rebuild_time;
 
-  RONDE_SERIALIZE(event_index, apply_time, undo_time, node_ids, control_host_indexes)
+  RONDE_SERIALIZE(event_index, apply_time, undo_time, node_ids, control_host_indexes, rebuild_time)
 };
 
 // One request of a moderation action.

@@ -58,6 +58,10 @@ class ClusterDriver {
     return Error{ErrorCode::kInvalidArgument, "the action needs `ronde simulate`"};
   }
 
+  // The second replaces etcd's data with that of the last backup, and restarts the control hosts.
+  virtual Status SaveMetadataBackup() { return MakeUnsupportedError(); }
+  virtual Status RestoreMetadataBackup() { return MakeUnsupportedError(); }
+
   // Returns nothing if the cluster has no real processes. The caller sets the sample's time.
   virtual std::optional<ResourceSampleRecord> MeasureResources() = 0;
   // Describes each process that exited by itself since the last call.

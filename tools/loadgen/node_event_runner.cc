@@ -50,6 +50,9 @@ NodeEventRunner::NodeEventRunner(Scheduler& scheduler, const RunClock& clock, Cl
   }
   for (uint32_t event_index = 0; event_index < plan.events.size(); ++event_index) {
     const WorkloadEvent& event = plan.events[event_index].definition;
+    if (event.backup_time)
+      ScheduleAction(*event.backup_time,
+                     [this, &event] { ReportFailure(event, driver_.SaveMetadataBackup()); });
     if (!IsClientAction(event.action)) ScheduleAction(event.time, [=, this] { ApplyEvent(event_index); });
   }
 }
@@ -71,10 +74,20 @@ void NodeEventRunner::ApplyEvent(uint32_t event_index) {
   SetEventActive(record, true);
   history_.node_events.push_back(std::move(record));
   if (!event.duration) return;
-  ScheduleAction(event.time + *event.duration, [this, record_index = history_.node_events.size() - 1] {
-    NodeEventRecord& applied_record = history_.node_events[record_index];
-    SetEventActive(applied_record, false);
-    applied_record.undo_time = clock_.GetNow();
+  ScheduleAction(event.time + *event.duration,
+                 [this, &event, record_index = history_.node_events.size() - 1] {
+                   if (event.backup_time) RestoreMetadata(event, record_index);
+                   NodeEventRecord& applied_record = history_.node_events[record_index];
+                   SetEventActive(applied_record, false);
+                   applied_record.undo_time = clock_.GetNow();
+                 });
+}
+
+void NodeEventRunner::RestoreMetadata(const WorkloadEvent& event, size_t record_index) {
+  ReportFailure(event, driver_.RestoreMetadataBackup());
+  callbacks_.rebuild_catalog([this, &event, record_index](const Status& status) {
+    ReportFailure(event, status);
+    history_.node_events[record_index].rebuild_time = clock_.GetNow();
   });
 }
 

@@ -20,6 +20,8 @@ class NodeEventRunner {
     // Indexed by node.
     std::function<const std::vector<std::optional<SampledNodeStatus>>&()> get_node_statuses;
     std::function<std::vector<int>(uint32_t call_index)> get_recording_replicas;
+    // Does what an operator does after a restore of etcd, and calls back once the catalog is complete.
+    std::function<void(std::function<void(Status)> callback)> rebuild_catalog;
   };
 
   // The references must outlive this object.
@@ -35,6 +37,7 @@ class NodeEventRunner {
 
   void ScheduleAction(RunTime time, std::function<void()> action);
   void ApplyEvent(uint32_t event_index);
+  void RestoreMetadata(const WorkloadEvent& event, size_t record_index);
   NodeEventRecord SelectTargets(uint32_t event_index);
   // Applies or undoes the event on its targets.
   void SetEventActive(const NodeEventRecord& record, bool is_active);

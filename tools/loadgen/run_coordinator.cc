@@ -1,6 +1,11 @@
 #include "tools/loadgen/run_coordinator.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
+#include <numeric>
+
+#include "tools/signalling_client/json_fields.h"
 
 namespace ronde::tools {
 namespace {
@@ -12,6 +17,8 @@ constexpr TimeDelta kFinalDelay = 500ms;
 // After the end of the run. A recording waits 125 s for lost participants, and a delivery is retried after up
 // to 60 s.
 constexpr TimeDelta kWebhookTimeout = 200s;
+constexpr TimeDelta kRebuildTimeout = 3s;
+constexpr TimeDelta kRebuildPollInterval = 500ms;
 
 }  // namespace
 
@@ -22,7 +29,8 @@ RunCoordinator::RunCoordinator(Scheduler& scheduler, ClientNetwork& network, Tim
       scheduler, clock_, driver, history,
       NodeEventRunner::Callbacks{
           .get_node_statuses = std::bind_front(&NodeSampler::GetStatuses, &sampler_),
-          .get_recording_replicas = std::bind_front(&RunCoordinator::GetRecordingReplicas, this)});
+          .get_recording_replicas = std::bind_front(&RunCoordinator::GetRecordingReplicas, this),
+          .rebuild_catalog = std::bind_front(&RunCoordinator::RebuildCatalog, this)});
   SampleProcesses(driver);
   process_timer_.emplace(scheduler, [this, &driver] { SampleProcesses(driver); })
       .StartPeriodic(kProcessSampleInterval);
@@ -31,7 +39,8 @@ RunCoordinator::RunCoordinator(Scheduler& scheduler, ClientNetwork& network, Tim
 RunCoordinator::RunCoordinator(Scheduler& scheduler, ClientNetwork& network, Timestamp start_time,
                                const ClusterEndpoints& endpoints, RunHistory& history,
                                ProgressCallback on_progress)
-    : history_(history),
+    : scheduler_(scheduler),
+      history_(history),
       clock_(scheduler, start_time),
       sampler_(scheduler, network, clock_, endpoints, history),
       api_client_(scheduler, network, endpoints, sampler_),
@@ -81,6 +90,27 @@ void RunCoordinator::SampleProcesses(ClusterDriver& driver) {
     sample->time = now;
     history_.resource_samples.push_back(*sample);
   }
+}
+
+void RunCoordinator::RebuildCatalog(const std::function<void(Status)>& callback) {
+  std::vector<int> node_ids(history_.plan.workload.cluster.node_count);
+  std::iota(node_ids.begin(), node_ids.end(), 0);
+  const Timestamp deadline = clock_.ToTimestamp(history_.plan.workload.duration);
+  api_client_.SendRequest(
+      {"POST", "/v1/cluster/restore", fmt::format(R"({{"nodes":{}}})", node_ids), kRebuildTimeout, deadline},
+      [this, deadline, callback](const Result<std::string>& body) {
+        bool is_complete = false;
+        const Status status = body ? ReadJson(*body,
+                                              [&](const boost::json::value& progress) {
+                                                is_complete = progress.at("is_complete").as_bool();
+                                              })
+                                   : body.GetError();
+        if (!status || is_complete) return callback(status);
+        if (scheduler_.GetNow() >= deadline)
+          return callback(Error{ErrorCode::kTimeout, "the catalog stays incomplete: " + *body});
+        scheduler_.ScheduleTask(scheduler_.GetNow() + kRebuildPollInterval,
+                                guard_.Bind([this, callback] { RebuildCatalog(callback); }));
+      });
 }
 
 RunProgress RunCoordinator::GetProgress() const {

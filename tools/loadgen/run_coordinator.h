@@ -43,9 +43,11 @@ class RunCoordinator {
 
  private:
   void SampleProcesses(ClusterDriver& driver);
+  void RebuildCatalog(const std::function<void(Status)>& callback);
   RunProgress GetProgress() const;
   std::vector<int> GetRecordingReplicas(uint32_t call_index) const;
 
+  Scheduler& scheduler_;
   RunHistory& history_;
   const RunClock clock_;
   NodeSampler sampler_;
@@ -58,6 +60,7 @@ class RunCoordinator {
   const ProgressCallback on_progress_;
   std::optional<Timer> process_timer_;
   Timer progress_timer_;
+  CallbackGuard guard_;
 };
 
 }  // namespace ronde::tools

@@ -16,6 +16,8 @@ namespace {
 constexpr int kLastFaultTime = 9000;
 constexpr int kMaxFaultDuration = 7000;
 constexpr int kMaxScriptOnlyFaultDuration = 26'000;
+// For the nodes to register and report their recordings after a restore.
+constexpr int kRebuildDuration = 4000;
 // Quality may take 5 s to return after a client's link recovers.
 constexpr int kRecoveryDuration = 7000;
 // A room that sends only receiver reports needs this much longer.
@@ -65,6 +67,7 @@ class WorkloadGenerator {
   // of them are outages of etcd.
   std::string GenerateScriptOnlyText() {
     is_script_only_ = true;
+    has_restore_ = random_.GenerateBoolean(0.3);
     std::vector<EventAction> actions(DrawInteger(1, 4));
     for (EventAction& action : actions) {
       action =
@@ -79,9 +82,21 @@ class WorkloadGenerator {
       AddFault(actions[random_.GenerateBelow(actions.size())], time);
       time += DrawInteger(0, DrawChoice({0, 100, 1000, 3000, 8000}));
     }
+    if (has_restore_) AddRestore();
     const int duration = fault_end_time_ + kQuietDuration;
     text_ += GenerateRandomScripts(random_, /*script_count=*/4, first_fault_time_, fault_end_time_, duration);
     return FormatWorkload(duration, /*has_overlapping_faults=*/true);
+  }
+
+  void AddRestore() {
+    const int time = DrawInteger(2000, std::max(2000, fault_end_time_) + 4000);
+    const int duration = DrawInteger(50, DrawChoice({1000, kMaxFaultDuration}));
+    text_ += "\n[[events]]\naction = \"stop_metadata\"\n";
+    AddKey("at_s", ToFileSeconds(time));
+    AddKey("for_s", ToFileSeconds(duration));
+    AddKey("backup_s", ToFileSeconds(DrawInteger(0, time)));
+    first_fault_time_ = std::min(first_fault_time_, time);
+    fault_end_time_ = std::max(fault_end_time_, time + duration) + kRebuildDuration;
   }
 
   static double ToFileSeconds(int milliseconds) { return milliseconds / 1000.0; }
@@ -199,6 +214,8 @@ class WorkloadGenerator {
   }
 
   void AddFault(EventAction action, int time) {
+    // A restore restarts all control hosts, which would undo these.
+    if (has_restore_ && SelectsControlHosts(action)) return;
     if (action == EventAction::kCorruptDisk && !ReserveLostDisks(1)) return;
     // Each call has three members or more, so one camera stays.
     const bool can_remove_camera =
@@ -252,7 +269,7 @@ class WorkloadGenerator {
       AddRole(DrawRole());
       return 1;
     }
-    if (choice == 6) {
+    if (choice == 6 && !has_restore_) {
       AddString("target", "zone");
       return (node_count_ + 2) / 3;
     }
@@ -351,6 +368,7 @@ class WorkloadGenerator {
   int first_fault_time_ = kLastFaultTime;
   int fault_end_time_ = 0;
   bool is_script_only_ = false;
+  bool has_restore_ = false;
   bool has_ended_call_ = false;
   bool has_link_fault_ = false;
   bool has_basic_rooms_ = false;

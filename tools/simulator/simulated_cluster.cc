@@ -302,6 +302,16 @@ void SimulatedCluster::RestoreBackup(const simulation::SimulatedMetadataService:
   for (int index = 0; index < host_count; ++index) RONDE_CHECK(RestartControlHost(index).IsOk());
 }
 
+Status SimulatedCluster::SaveMetadataBackup() {
+  metadata_backup_ = world_.GetMetadataService().TakeSnapshot();
+  return kOk;
+}
+
+Status SimulatedCluster::RestoreMetadataBackup() {
+  RestoreBackup(metadata_backup_.value());
+  return kOk;
+}
+
 void SimulatedCluster::SetControlHostPaused(int host_index, bool is_paused) {
   ControlHost& control_host = control_hosts_.at(host_index);
   control_host.is_paused = is_paused;

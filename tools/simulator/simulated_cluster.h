@@ -69,6 +69,8 @@ class SimulatedCluster : public ClusterDriver {
   void SetMetadataMemberStalled(int host_index, bool is_stalled) override;
   Status SetSimulatedFault(const WorkloadEvent& event, const NodeEventRecord& targets,
                            bool is_active) override;
+  Status SaveMetadataBackup() override;
+  Status RestoreMetadataBackup() override;
   std::optional<ResourceSampleRecord> MeasureResources() override { return std::nullopt; }
   std::vector<std::string> PollUnexpectedExits() override { return {}; }
 
@@ -127,6 +129,7 @@ class SimulatedCluster : public ClusterDriver {
   simulation::SimulatedHost& operator_host_;  // Never fails.
   std::optional<int> leader_index_ = 0;
   uint32_t cluster_generation_ = 0;
+  std::optional<simulation::SimulatedMetadataService::Snapshot> metadata_backup_;
   Timer election_timer_;
 };
 

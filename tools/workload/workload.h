@@ -226,12 +226,14 @@ struct WorkloadEvent {
   SourceKind muted_source = SourceKind::kMicrophone;  // Of kMuteParticipant.
   double clock_rate = 1;          // Of kDriftClock: the RTP time of video per second of real time.
   TimeDelta keyframe_interval{};  // Of kIgnoreKeyframeRequests.
+  // Of kStopMetadata: etcd returns from a backup of this time.
+  std::optional<TimeDelta> backup_time;
 
   RONDE_SERIALIZE(location, time, duration, action, group_index, count, kind, share, senders_only,
                   downlink_rate, uplink_rate, direction, jitter, loss_percent, reorder_percent,
                   requests_per_second, clock_offset, target, disk, is_one_way, is_optional, delay,
                   duplicate_percent, peer_target, peer_count, slowdown_factor, muted_source, clock_rate,
-                  keyframe_interval)
+                  keyframe_interval, backup_time)
 };
 
 // Bounds on a figure of the report. A run that misses them fails.

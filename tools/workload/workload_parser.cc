@@ -284,6 +284,11 @@ void ReadActionParameters(TomlReader& table, WorkloadEvent& event) {
       event.jitter = ReadDelay(table, "jitter_ms", 0);
       event.loss_percent = table.ReadNumber("loss_percent", 0, 100, 0);
       break;
+    case EventAction::kStopMetadata:
+      if (!table.HasKey("backup_s")) break;
+      event.backup_time = RoundSeconds(table.ReadNumber("backup_s", 0, ToSeconds(event.time)));
+      if (!event.duration) table.ReportError("backup_s", "needs for_s");
+      break;
     case EventAction::kDriftClock:
       event.clock_rate = table.ReadNumber("rate", 0.5, 2);
       break;
@@ -432,6 +437,11 @@ Result<Workload> ParseWorkload(std::string_view text, std::string_view file_name
   for (TomlReader& table : root->ReadTables("calls"))
     workload.groups.push_back(ReadCallGroup(table, workload));
   for (TomlReader& table : root->ReadTables("events")) workload.events.push_back(ReadEvent(table, workload));
+  // The checks of planned calls expect their meetings to continue.
+  const auto restore_count = std::ranges::count_if(
+      workload.events, [](const WorkloadEvent& event) { return event.backup_time.has_value(); });
+  if (restore_count > (workload.groups.empty() ? 1 : 0))
+    root->ReportError("events", "only one event may have backup_s, in a workload without calls");
   for (TomlReader& table : root->ReadTables("scripts")) {
     CallScript script = ReadCallScript(table, workload.duration);
     if (std::ranges::count(workload.scripts, script.call_id, &CallScript::call_id) > 0)
