@@ -20,7 +20,6 @@ namespace ronde::tools {
 namespace {
 
 namespace json = boost::json;
-using ::testing::ElementsAre;
 using ::testing::HasSubstr;
 using ::testing::IsEmpty;
 
@@ -190,6 +189,9 @@ TEST_F(UpgradeTest, ServesNothingUntilTheOtherDisksAreMigrated) {
   EXPECT_THAT(json::serialize(RequestJson("GET", "/v1/calls/moderated", "", 503)), HasSubstr("migrating"));
   EXPECT_THAT(GetRefusal("noted-3", "stranger"), HasSubstr("unavailable"));
   EXPECT_THAT(events_, IsEmpty());
+  cluster_.DrainNode(4);
+  world_.RunFor(1s);
+  EXPECT_THAT(world_.GetMetadataService().ReadRange({"/ronde/membership/nodes/4"}), IsEmpty());
   StartNodes({1});
   world_.RunFor(15s);
   ExpectEventsOfRestart();

@@ -87,6 +87,7 @@ void OutboxShard::ApplyChanges(const MetadataChanges& changes) {
 
 std::vector<std::string> OutboxShard::ListStoredKeys() const {
   std::vector<std::string> keys;
+  keys.reserve(pages_.size() + calls_.size());
   for (const auto& [page_id, page] : pages_) keys.push_back(page_prefix_ + page_id);
   for (const auto& [call_id, call] : calls_) {
     for (const auto& [key, entry] : call.queue.GetEntries()) {

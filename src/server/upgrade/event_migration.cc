@@ -189,6 +189,7 @@ Task<bool> AppendEventLogs(MigrationContext& context, const legacy::DiskContent&
   };
   if (content.event_logs.empty()) co_return true;
   std::vector<PendingLog> logs;
+  logs.reserve(content.event_logs.size());
   for (const auto& [key, log] : content.event_logs) logs.push_back({key, log});
   const std::string prefix = GetDeliveryPrefix();
   const std::vector<MetadataEntry> deliveries = co_await context.ReadPrefix(prefix, kDeliveryPageSize);

@@ -105,13 +105,14 @@ Task<bool> WaitForNodes(MigrationContext& context, int step_count) {
         context.recording.messenger.Send(node_id, UpgradeStepQuery());
       must_wait |= elapsed_time < (is_running ? kSlowNodeTimeout : kAbsentNodeTimeout);
     }
-    if (!missing_ids.empty() && (!must_wait || context.scheduler.GetNow() >= next_log_time)) {
+    const bool is_complete = missing_ids.empty();
+    if (!is_complete && (!must_wait || context.scheduler.GetNow() >= next_log_time)) {
       spdlog::info("event={} step={} node_ids={}",
                    must_wait ? "upgrade_waiting_for_nodes" : "upgrade_continuing_without_nodes", step_count,
                    fmt::join(missing_ids, ","));
       next_log_time = context.scheduler.GetNow() + 100 * kPollInterval;
     }
-    if (!must_wait) co_return missing_ids.empty();
+    if (!must_wait) co_return is_complete;
     const TimeDelta delay = GetPollInterval(known_entries.size());
     co_await SleepFor(context.scheduler, delay);
   }
