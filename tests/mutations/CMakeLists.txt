@@ -108,6 +108,12 @@ add_mutation_test(
   catalog_completion recording_service_test RestoreTest.RequestsAreUnavailableUntilTheCatalogIsCompleted
   recording/catalog/recording_catalog.cc "if (!completeness) co_return completeness.GetError();" "")
 add_mutation_test(
+  token_cutoff integration_test ClusterRestoreTest.RefusesEarlierTokensOnEveryNodeAndAfterRestarts
+  base/auth/tokens.cc "issue_time && *issue_time >= cutoff_time" "issue_time")
+add_mutation_test(
+  pin_suspension integration_test SipRestoreTest.SuspendsEachPinOfTheBackupUntilItIsConfirmed
+  gateway/sip/short_pin_store.cc "std::max(entry.revision, confirmation_revision) < min_revision_" "false")
+add_mutation_test(
   restored_recording_stop recording_service_test RestoreTest.StopsRecordingWhoseNodesAreAllDeclaredLost
   recording/repair/catalog_rebuild.cc "status = co_await StopActiveRecordings();" "status = kOk;")
 add_mutation_test(
