@@ -20,7 +20,6 @@ namespace ronde::tools {
 namespace {
 
 namespace json = boost::json;
-using ::testing::ElementsAre;
 using ::testing::HasSubstr;
 using ::testing::IsEmpty;
 
@@ -190,6 +189,9 @@ TEST_F(UpgradeTest, ServesNothingUntilTheOtherDisksAreMigrated) {
   EXPECT_THAT(json::serialize(RequestJson("GET", "/v1/calls/moderated", "", 503)), HasSubstr("migrating"));
   EXPECT_THAT(GetRefusal("noted-3", "stranger"), HasSubstr("unavailable"));
   EXPECT_THAT(events_, IsEmpty());
+  cluster_.DrainNode(4);
+  world_.RunFor(1s);
+  EXPECT_THAT(world_.GetMetadataService().ReadRange({"/ronde/membership/nodes/4"}), IsEmpty());
   StartNodes({1});
   world_.RunFor(15s);
   ExpectEventsOfRestart();
@@ -315,6 +317,24 @@ TEST_P(InterruptedUpgradeTest, HasTheSameResult) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, InterruptedUpgradeTest, testing::Range(1, simulation::GetSeedCount(6) + 1));
+
+TEST_F(UpgradeTest, MigratesRestoredBackupOfTheEarlierReleaseOnceTheCatalogIsComplete) {
+  RestoreBackup(world_.GetMetadataService().TakeSnapshot());
+  StartNodes({0, 1, 2, 3, 4});
+  world_.RunFor(60s);
+  EXPECT_THAT(json::serialize(RequestJson("GET", "/v1/recordings", "", 503)),
+              HasSubstr("ronde cluster restore"));
+  CompleteCatalog();
+  world_.RunFor(20s);
+  EXPECT_EQ(DescribeRecording("/v1/recordings/stopped-1a3186bae682ae48"),
+            R"("stopped" "ok" "requested" 1800001009226500 1)");
+  const json::value interrupted = RequestJson("GET", "/v1/recordings/running-1a3186bb67058780");
+  EXPECT_EQ(interrupted.at("stop_reason"), "catalog_restored");
+  EXPECT_EQ(interrupted.at("segments").as_array().size(), 12);
+  EXPECT_EQ(RequestJson("GET", kWaitingRecording).at("stop_reason"), "catalog_restored");
+  ExpectSettings();
+  EXPECT_THAT(ListOldKeysAndFiles(), IsEmpty());
+}
 
 }  // namespace
 }  // namespace ronde::tools
