@@ -42,7 +42,8 @@ void AddConnections(LoggedConnection prototype, RunTime run_end_time, CallLog& l
     connection.admitted_time =
         prototype.is_room ? FindFirstFrameTime(*prototype.client, index) : record.admitted_time;
     connection.end_time =
-        std::min(record.error_time.value_or(RunTime::max()), record.end_time.value_or(run_end_time));
+        std::min({record.error_time.value_or(RunTime::max()), record.failure_time.value_or(RunTime::max()),
+                  record.end_time.value_or(run_end_time)});
     if (!record.error_time) continue;
     const Status status = ReadJson(record.error_message, [&](const json::value& error) {
       connection.error_code = GetString(error, "code");

@@ -23,7 +23,7 @@ struct LoggedConnection {
   bool has_link_fault = false;  // An event impairs the client's link at some time of the run.
   RunTime send_time{};
   std::optional<RunTime> admitted_time;
-  RunTime end_time{};  // Of the first error, or when the client stopped using it.
+  RunTime end_time{};  // Of the first error, or when the client gave it up.
   // From the first error.
   std::string error_code;
   std::string error_reason;

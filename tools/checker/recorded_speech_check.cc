@@ -61,7 +61,10 @@ class SpeechInspector {
     uint32_t previous_number = 0;
     RunTime turn_start_time{};
     RunTime previous_time = RunTime::min();
+    // A call whose media started late has no history of the sessions before that.
+    const bool is_late_part = call_.call.start_time > call_.plan.calls[recording_.call_index].start_time;
     for (const RecordedSpeechRecord& packet : packets) {
+      if (is_late_part && !call_.ResolveSource({packet.participant_id, SourceKind::kMicrophone})) continue;
       const SentSpeechRecord* sent = call_.FindSentSpeech(packet.participant_id, packet.packet_number);
       const auto check_packet = [&](bool holds, auto describe) {
         CheckFact(holds, sent != nullptr ? sent->capture_time : recording_.stop_request_time, identity,

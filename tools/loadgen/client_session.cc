@@ -280,6 +280,7 @@ bool ClientSession::TryRecover() {
   silence_failure_time_.reset();
   failure_.reset();
   GetRecord().end_reason.clear();
+  GetRecord().failure_time.reset();
   CheckLiveness();
   return true;
 }
@@ -289,6 +290,7 @@ void ClientSession::Fail(std::string reason, SessionFailure failure) {
   if (failure_) return;
   failure_ = std::move(failure);
   GetRecord().end_reason = std::move(reason);
+  GetRecord().failure_time = client_.environment.clock.GetNow();
   liveness_timer_.Stop();
   failure_timer_.StartAfter({});
 }
