@@ -114,10 +114,11 @@ bool TrackAssembler::UpdateTransitTime(Speaker& speaker, const Arrival& least_de
         std::max(0us, arrival.packet->position.capture_time - speaker.capture_time);
     const TimeDelta max_transit_time = *speaker.transit_time + elapsed_time / kMaxDriftDivisor;
     if (arrival.GetTransitTime() <= max_transit_time + kMaxJitter) {
-      const TimeDelta decrease = *speaker.transit_time - arrival.GetTransitTime();
-      if (abs(decrease) <= elapsed_time / kMaxDriftDivisor)
+      const TimeDelta transit_time = std::min(arrival.GetTransitTime(), max_transit_time);
+      const TimeDelta decrease = *speaker.transit_time - transit_time;
+      if (decrease <= elapsed_time / kMaxDriftDivisor)
         speaker.clock_lead = std::max(0us, speaker.clock_lead + decrease);
-      speaker.transit_time = std::min(arrival.GetTransitTime(), max_transit_time);
+      speaker.transit_time = transit_time;
       return true;
     }
     if (least_delayed.GetTransitTime() <= max_transit_time + kMaxJitter) return true;

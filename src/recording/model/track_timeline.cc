@@ -76,6 +76,8 @@ CaptureTime AddTrackLedger(const RecordingRecord& record, uint32_t number, const
   AppendTrackEntries(ledger, listing, now, entries);
   uint64_t index = record.GetFirstSegmentIndex(number);
   CaptureTime saved_time = ToCaptureTime(ledger.open_time);
+  // A live playlist must not shrink, although a new speaker's first segment can start earlier.
+  CaptureTime listed_time = saved_time;
   CaptureTime speech_end_time;
   for (const TrackEntry& entry : entries) {
     if (entry.follows_dropped_packets) add_gap(saved_time, entry.end_time, GapReason::kNotSaved);
@@ -84,12 +86,13 @@ CaptureTime AddTrackLedger(const RecordingRecord& record, uint32_t number, const
     if (!entry.fault) timeline.track_segment_indexes.push_back(index);
     if (!entry.fault && entry.identity_mask != 0) speech_end_time = std::max(speech_end_time, entry.end_time);
     saved_time = entry.start_time;
+    listed_time = std::max(listed_time, saved_time);
     ++index;
   }
   if (const std::optional<SpeechGap> gap = FindLostTail(ledger, entries, now))
     add_gap(gap->start_time, gap->end_time, gap->reason);
   timeline.has_unreachable_ledger |= ledger.IsEndUnknown();
-  if (!ledger.IsClosed()) timeline.speech_end_time = std::min(timeline.speech_end_time, saved_time);
+  if (!ledger.IsClosed()) timeline.speech_end_time = std::min(timeline.speech_end_time, listed_time);
   std::ranges::copy(gaps, std::back_inserter(timeline.speech_gaps));
   return std::min(speech_end_time, limit);
 }
