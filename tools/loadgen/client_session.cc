@@ -160,7 +160,7 @@ SignallingConnection::Callbacks ClientSession::CreateSignallingCallbacks() {
 
 void ClientSession::HandleError(const SignallingConnection::NodeError& error) {
   GetRecord().is_refused_for_load = error.retry_delay > 0us;
-  Fail(fmt::format("error {}: {}", error.code, error.message), {error.code, error.retry_delay});
+  Fail(fmt::format("error {}: {}", error.code, error.message), {error.code, error.retry_delay, error.cause});
 }
 
 void ClientSession::HandleSlotTiming(const SignallingConnection::SlotTiming& timing) {

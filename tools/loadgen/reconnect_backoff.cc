@@ -13,7 +13,7 @@ constexpr TimeDelta kRejectedJoinDelay = 500ms;
 void ReconnectBackoff::RecordJoin() {
   join_time_ = scheduler_.GetNow();
   refusal_backoff_.Reset();
-  unanswered_join_count_ = 0;
+  unanswered_join_count_ = outage_refusal_count_ = 0;
 }
 
 TimeDelta ReconnectBackoff::RecordFailedJoin(const SessionFailure& failure) {
@@ -23,6 +23,10 @@ TimeDelta ReconnectBackoff::RecordFailedJoin(const SessionFailure& failure) {
   }
   if (failure.error_code == "redirect") return 0us;
   if (failure.error_code != "unavailable") return kRejectedJoinDelay;
+  if (failure.cause == "control_plane_unavailable") {
+    const TimeDelta spread = failure.retry_after * std::min(outage_refusal_count_++, kMaxJoinRetrySpread);
+    return failure.retry_after + TimeDelta(scheduler_.GenerateRandom() % (spread.count() + 1));
+  }
   return std::max(refusal_backoff_.TakeDelay(scheduler_), failure.retry_after);
 }
 

@@ -20,11 +20,14 @@ inline constexpr TimeDelta kStableSessionDuration = 3s;
 inline constexpr int kMaxLostSessionRetryIndex = 4;
 // By the number of unanswered joins, so that a slow link succeeds too.
 inline constexpr BackoffPolicy kJoinTimeouts{1s, 4s};
+// In units of the node's retry time. It spreads the joins that have waited through an outage.
+inline constexpr int kMaxJoinRetrySpread = 4;
 
 // Why a join or a session has ended.
 struct SessionFailure {
   std::string error_code;   // That of an `error` message, "redirect", or empty.
-  TimeDelta retry_after{};  // Positive for a refusal for load.
+  TimeDelta retry_after{};  // Positive for a refusal for load, or for the control plane.
+  std::string cause;
 };
 
 // The delays and timeouts of one client's reconnects; see docs/integrate/protocol.md. A failover is not
@@ -48,6 +51,7 @@ class ReconnectBackoff {
   Scheduler& scheduler_;
   Timestamp join_time_;
   int unanswered_join_count_ = 0;
+  int outage_refusal_count_ = 0;
   Backoff refusal_backoff_{kRefusalBackoff};
   int failure_count_ = 0;
 };

@@ -101,7 +101,8 @@ void SignallingConnection::DispatchMessage(const json::value& message) {
     const TimeDelta retry_delay =
         fields.contains("retry_after_ms") ? GetInteger(message, "retry_after_ms") * 1ms : 0ms;
     Notify(callbacks_.on_error,
-           NodeError{GetString(message, "code"), GetString(message, "message"), retry_delay});
+           NodeError{GetString(message, "code"), GetString(message, "message"), retry_delay,
+                     fields.contains("cause") ? GetString(message, "cause") : ""});
   } else if (type == "slots") {
     Notify(callbacks_.on_slots, ReadSlots(message));
   } else if (type == "slot_timing" && callbacks_.on_slot_timing) {

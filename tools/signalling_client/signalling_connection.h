@@ -21,7 +21,8 @@ class SignallingConnection {
   struct NodeError {
     std::string code;
     std::string message;
-    TimeDelta retry_delay{};  // Positive if the node refused for load.
+    TimeDelta retry_delay{};  // Positive if the node refused for load, or for the control plane.
+    std::string cause;
   };
   struct Slot {
     SourceId source;

@@ -106,32 +106,34 @@ void SignallingClient::SendJoin(std::unique_ptr<EmulatedWebSocket> web_socket) {
 }
 
 SignallingConnection::Callbacks SignallingClient::CreateCallbacks() {
-  return {
-      .on_message =
-          [this](const boost::json::value& message) {
-            RecordNodeMessage(message, environment_.clock.GetNow(), history_.connections.back());
-          },
-      .on_resume_token =
-          [this](const std::string& token, const std::vector<SocketAddress>& standbys) {
-            resume_token_ = token;
-            connector_->SetStandbys(standbys);
-          },
-      .on_joined = std::bind_front(&SignallingClient::HandleJoined, this),
-      .on_redirect =
-          [this](const std::vector<SocketAddress>& targets) {
-            connector_->SetStandbys(targets);
-            Fail("redirect", {"redirect"});
-          },
-      .on_reconnect = [this](const std::string& reason, const auto&) { Fail("reconnect: " + reason); },
-      .on_error = [this](const auto& error) { Fail("error " + error.code, {error.code, error.retry_delay}); },
-      .on_slots = std::bind_front(&SignallingClient::HandleSlots, this),
-      .on_pong =
-          [this] {
-            if (state_ != State::kPinging) return;
-            state_ = State::kJoined;
-            state_timer_.Stop();
-          },
-      .on_failed = [this](const std::string& reason) { Fail(reason); }};
+  return {.on_message =
+              [this](const boost::json::value& message) {
+                RecordNodeMessage(message, environment_.clock.GetNow(), history_.connections.back());
+              },
+          .on_resume_token =
+              [this](const std::string& token, const std::vector<SocketAddress>& standbys) {
+                resume_token_ = token;
+                connector_->SetStandbys(standbys);
+              },
+          .on_joined = std::bind_front(&SignallingClient::HandleJoined, this),
+          .on_redirect =
+              [this](const std::vector<SocketAddress>& targets) {
+                connector_->SetStandbys(targets);
+                Fail("redirect", {"redirect"});
+              },
+          .on_reconnect = [this](const std::string& reason, const auto&) { Fail("reconnect: " + reason); },
+          .on_error =
+              [this](const auto& error) {
+                Fail("error " + error.code, {error.code, error.retry_delay, error.cause});
+              },
+          .on_slots = std::bind_front(&SignallingClient::HandleSlots, this),
+          .on_pong =
+              [this] {
+                if (state_ != State::kPinging) return;
+                state_ = State::kJoined;
+                state_timer_.Stop();
+              },
+          .on_failed = [this](const std::string& reason) { Fail(reason); }};
 }
 
 void SignallingClient::HandleJoined(const SignallingConnection::Joined& joined) {
