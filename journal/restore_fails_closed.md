@@ -32,6 +32,13 @@ Wrong guesses:
 - The migration of a restored backup of 0.2.1 needs the catalog, and the node served no request before the migration had ended, so the command could never arrive. That one route is now served during it.
 - `ListCopies` skipped a file that it could not read. For a report, that is unknown taken as absent.
 
+I then made the random operator test interrupt a recording, wipe up to two disks, and check the first answers after the command. 5 of 400 seeds failed, for two causes that the merge of 0.2.1 shares:
+
+- A replica that is replaced before the first segment changes the write set and seals nothing, so the two versions of the record have no order. With the two common disks gone, recovery
+  asked the old set and closed the ledger empty. A node with unsealed segments now adds itself to the write set.
+- The copies of a record without segment files (a tombstone, or a recording that is only in object storage) were repaired when another holder failed or returned. When all nodes restart together,
+  nobody sees that, so one copy remained and the next failure took it. Each node now verifies such copies at its start.
+
 ## Tokens
 
 A restore loses later removals, so earlier tokens must not admit anyone. A resume token already names its edge's incarnation, and so its generation.

@@ -125,18 +125,27 @@ Task<Status> CatalogRebuild::MergeRecording(RecordingId recording_id, Result<Sto
   co_return recording.GetError();
 }
 
-// The copies of a record do not order the moves of a fragment. So a fragment names each node that has any of
-// its segments, until repair has chosen three.
+// The copies of a record order neither the moves of a fragment, nor the write sets that have sealed nothing.
+// So either names each node that has any of its segments, until recovery and repair have chosen three.
 Task<Status> CatalogRebuild::AddLocalReplicas(StoredRecording recording) {
   const LocalFiles files = recordings_.GetLocalFiles(recording.id);
   const NodeId self_id = context_.GetSelfId();
   const auto lacks_local_node = [&](const Fragment& fragment) {
     return !fragment.nodes.empty() && !std::ranges::binary_search(fragment.nodes, self_id);
   };
+  const auto write_set_lacks_local_node = [&](const Ledger& ledger) {
+    return !ledger.write_set.empty() && std::ranges::count(ledger.write_set, self_id, &NodeIdentity::id) == 0;
+  };
   std::vector<std::pair<LedgerId, Fragment>> local_fragments;
+  std::vector<LedgerId> unsealed_ids;
   for (const LedgerId& ledger_id : files.ledger_ids) {
     const Ledger* ledger = recording.record.FindLedger(ledger_id);
     if (ledger == nullptr) continue;
+    if (write_set_lacks_local_node(*ledger)) {
+      const Result<uint32_t> end_index = co_await files.ledger_files.FindEndIndex(ledger_id, 0);
+      if (!end_index) co_return end_index.GetError();
+      if (*end_index > ledger->GetSealedCount()) unsealed_ids.push_back(ledger_id);
+    }
     for (const Fragment& fragment : ledger->fragments) {
       for (uint32_t index = fragment.begin_index; lacks_local_node(fragment) && index < fragment.end_index;
            index += LedgerFiles::kMaxListedSegments) {
@@ -149,10 +158,17 @@ Task<Status> CatalogRebuild::AddLocalReplicas(StoredRecording recording) {
       }
     }
   }
-  if (local_fragments.empty()) co_return kOk;
+  if (local_fragments.empty() && unsealed_ids.empty()) co_return kOk;
 
   const RecordingCatalog::Mutation add_local_node = [&](RecordingRecord& record) -> Result<Change> {
     Change change = Change::kNone;
+    for (const LedgerId& ledger_id : unsealed_ids) {
+      Ledger* ledger = record.FindLedger(ledger_id);
+      if (ledger == nullptr || !write_set_lacks_local_node(*ledger)) continue;
+      // Not as the current incarnation, whose answer alone would end the recovery.
+      ledger->write_set.push_back({self_id});
+      change = Change::kWrite;
+    }
     for (const auto& [ledger_id, local_fragment] : local_fragments) {
       Ledger* ledger = record.FindLedger(ledger_id);
       if (ledger == nullptr) continue;

@@ -97,6 +97,7 @@ Task<Result<std::vector<RecordCopy>>> LocalRecordings::SweepRecordCopies() {
   std::vector<RecordCopy> outdated_copies;
   for (RecordCopy& copy : *copies) {
     copy_repair_.HandleRecord(copy.recording_id, copy.record);
+    if (!has_swept_copies_) copy_repair_.VerifyCopies(copy.recording_id);
     if (copy.cluster_generation != context_.GetClusterGeneration()) {
       outdated_copies.push_back(std::move(copy));
     } else if (context_.scheduler.GetWallTime() - copy.write_time >= kMaxBackupAge) {
@@ -104,6 +105,7 @@ Task<Result<std::vector<RecordCopy>>> LocalRecordings::SweepRecordCopies() {
       std::ignore = co_await record_files_.RemoveCopy(copy.recording_id);
     }
   }
+  has_swept_copies_ = true;
   co_return outdated_copies;
 }
 

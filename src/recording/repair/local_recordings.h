@@ -74,6 +74,7 @@ class LocalRecordings {
   RecordCopyRepair copy_repair_;
   std::map<RecordingId, Entry> entries_;
   bool has_listed_disk_ = false;
+  bool has_swept_copies_ = false;
   Registration files_handler_;
   Registration copy_handler_;
   TaskSet tasks_;

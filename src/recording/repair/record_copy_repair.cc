@@ -30,7 +30,11 @@ void RecordCopyRepair::HandleRecord(const RecordingId& recording_id, const Recor
     return;
   }
   const bool is_new = storage_nodes_.insert_or_assign(recording_id, record.storage_nodes).second;
-  if (!is_new || HasEnoughLiveNodes(record.storage_nodes)) return;
+  if (is_new && !HasEnoughLiveNodes(record.storage_nodes)) VerifyCopies(recording_id);
+}
+
+void RecordCopyRepair::VerifyCopies(const RecordingId& recording_id) {
+  if (!storage_nodes_.contains(recording_id)) return;
   jobs_.try_emplace(recording_id, recording_id);
   timer_.StartNoLaterThan(context_.scheduler.GetNow() + kPassDelay);
 }

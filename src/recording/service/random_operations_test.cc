@@ -1,4 +1,5 @@
 #include "recording/service/recording_test_support.h"
+#include "testing/simulated_io/seed_count_test_support.h"
 
 namespace ronde {
 namespace {
@@ -36,9 +37,55 @@ class RandomOperationTest : public testing::TestWithParam<uint64_t> {
     cluster.KillNode(index);
     cluster.GetDisk(index).Wipe();
   }
+  // The failure interrupts a recording whose replicas have changed, and destroys up to two disks.
+  void RestoreDuringRecording() {
+    const RecordingId id = cluster.StartRecording(0, "call");
+    cluster.StartEncoder(0, id);
+    for (int count = 0; count < 3; ++count) {
+      world.RunFor(random.GenerateDelay(3s));
+      if (random.GenerateBoolean(0.5)) backups.push_back(cluster.SaveBackup());
+      if (const size_t index = 1 + random.GenerateBelow(kNodeCount - 1); cluster.IsRunning(index))
+        cluster.RestartNode(index);
+    }
+    world.RunFor(random.GenerateDelay(3s));
+    kept_recordings.push_back(cluster.GetTimeline(0, id));
+    std::set<size_t> wiped_nodes;
+    for (uint64_t count = random.GenerateBelow(3); count > 0; --count) {
+      const size_t index = 1 + random.GenerateBelow(kNodeCount - 1);
+      if (!cluster.IsRunning(index)) continue;
+      cluster.KillNode(index);
+      cluster.GetDisk(index).Wipe();
+      wiped_nodes.insert(index);
+    }
+    cluster.RestoreBackup(backups[random.GenerateBelow(backups.size())]);
+    for (const size_t index : wiped_nodes) cluster.RestartNode(index);
+    cluster.CompleteCatalog();
+    ExpectExactAnswers();
+    world.RunFor(60s);
+  }
+  // A timeline may be unavailable, but never lacks a segment.
+  void ExpectExactAnswers() {
+    const auto page =
+        cluster.CallService<RecordingPage>(0, &RecordingService::ListRecordings, RecordingQuery());
+    ASSERT_TRUE(page) << page.GetError().message;
+    std::set<RecordingId> listed_ids;
+    for (const RecordingSummary& summary : page->recordings) {
+      listed_ids.insert(summary.id);
+      EXPECT_TRUE(summary.stop_time) << summary.id;
+    }
+    std::set<RecordingId> expected_ids;
+    for (const RecordingTimeline& expected : kept_recordings) {
+      expected_ids.insert(expected.summary.id);
+      const auto timeline =
+          cluster.CallService<RecordingTimeline>(0, &RecordingService::GetRecording, expected.summary.id);
+      if (timeline) ExpectSegmentsKept(expected.segments, *timeline);
+      EXPECT_TRUE(timeline || timeline.GetError().code == ErrorCode::kUnavailable);
+    }
+    EXPECT_EQ(listed_ids, expected_ids);
+  }
   void RunOperation() {
     const size_t index = 1 + random.GenerateBelow(kNodeCount - 1);
-    switch (random.GenerateBelow(7)) {
+    switch (random.GenerateBelow(8)) {
       case 0:
         return DeleteRecording();
       case 1:
@@ -46,6 +93,7 @@ class RandomOperationTest : public testing::TestWithParam<uint64_t> {
       case 2:
         cluster.RestoreBackup(backups[random.GenerateBelow(backups.size())]);
         cluster.CompleteCatalog();
+        ExpectExactAnswers();
         if (random.GenerateBoolean(0.5)) DecommissionNode(index);
         return world.RunFor(30s);
       case 3:
@@ -54,6 +102,8 @@ class RandomOperationTest : public testing::TestWithParam<uint64_t> {
       case 4:  // Beyond the purge of tombstones, and within the maximum age of a backup.
         if (++clock_step_count <= 3) cluster.StepWallClocks(9 * 24h);
         return;
+      case 5:
+        return RestoreDuringRecording();
       default:
         return AddRecording();
     }
@@ -95,7 +145,8 @@ TEST_P(RandomOperationTest, KeepsExactlyTheUndeletedRecordings) {
     EXPECT_FALSE(cluster.CallService<std::monostate>(0, &RecordingService::CheckExistence, id)) << id;
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, RandomOperationTest, testing::Range<uint64_t>(0, 40));
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomOperationTest,
+                         testing::Range<uint64_t>(0, simulation::GetSeedCount(40)));
 
 }  // namespace
 }  // namespace ronde

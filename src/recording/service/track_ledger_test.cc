@@ -87,6 +87,21 @@ TEST_F(TrackLedgerTest, KeepsAllSpeechThroughTheLossOfTwoReplicas) {
   ExpectRepairWithin(10s);
 }
 
+TEST_F(TrackLedgerTest, KeepsSavedSpeechThroughARestoreOfABackupWithoutItsLedger) {
+  const std::vector<MetadataEntry> backup = cluster.SaveBackup();
+  world.RunFor(6s);
+  const size_t saved_count = ReadPackets().size();
+  ASSERT_GT(saved_count, 200);
+  const CaptureTime start_time = speaker->start_time;
+  cluster.RestoreBackup(backup);
+  speaker.reset();
+  cluster.CompleteCatalog();
+  const std::vector<SpeechPacket> packets = ReadPackets();
+  EXPECT_GE(packets.size(), saved_count);
+  ExpectContinuousSpeech(packets, start_time);
+  EXPECT_THAT(GetTimeline().speech_gaps, testing::SizeIs(1));
+}
+
 TEST_F(TrackLedgerTest, KeepsAllSpeechThroughALongStorageFault) {
   for (const size_t index : {writer, reader, spare, replicas[0]}) cluster.GetDisk(index).SetFull(true);
   world.RunFor(80s);
