@@ -49,3 +49,4 @@ Of seeds 1 to 300, 186 failed, where the earlier checks fail 6 of 20,000. Each r
 | 8 of 800 seeds, with the staleness above | An edge admitted any resume after 300 ms without the controller's answer. | The timer is gone. A participant whom the edge's state lists is still admitted at once. |
 | `control_plane_outage.toml` | Without etcd, a room's INVITE got no answer, and its abandoned INVITEs later replaced its session. | A refusal with status 503 |
 | 3 of 800 seeds | Waiting starts of a recording failed one after another, the last after 9 s. | Each deadline counts from its request's arrival. |
+| 1 of 3,000 seeds | A start whose transaction had no response got its 200 after the next read, but its record was never copied to the disks. A restore lost it. | The transaction that settles an unknown outcome rewrites such records. |

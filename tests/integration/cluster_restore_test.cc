@@ -77,6 +77,24 @@ TEST_F(ClusterRestoreTest, TokenWithoutIssueTimeNeedsALaterKey) {
   EXPECT_EQ(JoinWithToken(CreateToken(std::nullopt)), "");
 }
 
+TEST_F(ClusterRestoreTest, KeepsLaterStartsWhoseTransactionsHadNoResponse) {
+  metadata_.SetUnknownOutcomeProbability(0.2);
+  std::vector<std::string> recording_ids;
+  for (int index = 0; index < 60; ++index) {
+    const HttpResponse response =
+        SendRequest({"POST", "/v1/recordings", "Bearer " + cluster_.GetEndpoints().keys.api_key,
+                     fmt::format(R"({{"call_id": "call-{}"}})", index)});
+    if (response.status == 200)
+      recording_ids.emplace_back(json::parse(response.body).at("recording_id").as_string());
+  }
+  ASSERT_GT(recording_ids.size(), 30);
+  metadata_.SetUnknownOutcomeProbability(0);
+  world_.RunFor(3s);
+  RestoreBackup(backup_);
+  CompleteCatalog();
+  for (const std::string& recording_id : recording_ids) RequestJson("GET", "/v1/recordings/" + recording_id);
+}
+
 TEST_F(ClusterRestoreTest, KeepsLaterStopsStartsAndDeletions) {
   Join("alice", 0);
   Join("bob", 3, "other");

@@ -246,3 +246,7 @@ add_random_faults_test(
      if (const auto request = requests_.extract(number)) request.mapped().callback(result);
    }
    if (!is_committed) co_return is_committed;")
+
+add_mutation_test(
+  unannounced_recording integration_test ClusterRestoreTest.KeepsLaterStartsWhoseTransactionsHadNoResponse
+  call/state/call_store.cc "unannounced_recording_ids_.insert(recording.id)" "static_cast<void>(0)")

@@ -85,7 +85,7 @@ class WebhookCheck {
                 "participant.joined");
     }
     for (const auto& [id, stop_reason] : recording_states_)
-      require(!stop_reason.empty(), id, "recording.stopped");
+      require(!stop_reason.empty() || IsWaitingForMeeting(id), id, "recording.stopped");
     for (const auto& [id, recording] : log_.recordings)
       require(recording_states_.contains(id) || PredatesRestore(id), id, "recording.started");
     for (const auto& [participant_id, session] : log_.sessions) CheckReturnAfterTimeout(session);
@@ -118,6 +118,19 @@ class WebhookCheck {
     return log_.restore &&
            (recording == log_.recordings.end() || recording->second.start_confirm_time == RunTime::max() ||
             recording->second.start_send_time < log_.restore->return_time);
+  }
+
+  // Such a recording runs for a day.
+  bool IsWaitingForMeeting(const std::string& recording_id) const {
+    const auto recording = log_.recordings.find(recording_id);
+    // The run stops all recordings of a script.
+    if (log_.script != nullptr) return false;
+    if (recording == log_.recordings.end()) return log_.sessions.empty();
+    const auto is_present = [&](const LoggedConnection& connection) {
+      return connection.admitted_time && connection.end_time > recording->second.start_confirm_time;
+    };
+    return recording->second.is_stop_requested.IsCertain(false, 0s, RunTime::max()) &&
+           std::ranges::none_of(log_.connections, is_present);
   }
 
   void ApplyCallEnd(const LoggedEvent& event) {
@@ -263,7 +276,11 @@ class WebhookCheck {
     } else if (event.reason == "call_ended") {
       Require(log_.is_ended.IsPossible(true, 0s, event.time), event, "no end was requested");
     } else if (event.reason == "participants_left") {
-      const auto is_connected = [&](const auto& entry) { return IsConnectedUntil(entry.second, event.time); };
+      const auto is_connected = [&](const auto& entry) {
+        const auto open = open_participants_.find(entry.first);
+        return open != open_participants_.end() && open->second == entry.second &&
+               IsConnectedUntil(entry.second, event.time);
+      };
       Require(std::ranges::none_of(first_participants_[event.recording_id], is_connected), event,
               "the meeting has participants");
     } else {

@@ -234,6 +234,12 @@ Task<Result<std::vector<StoredRecording>>> CallStore::AddRecordingWrites(
     }
     edit.ApplyTo(recordings.back().record);
   }
+  for (const RecordingId& recording_id : unannounced_recording_ids_) {
+    if (std::ranges::count(recordings, recording_id, &StoredRecording::id) > 0) continue;
+    Result<StoredRecording> stored = co_await context_.catalog.ReadRecording(recording_id);
+    if (!stored && stored.GetError().code == ErrorCode::kUnavailable) co_return stored.GetError();
+    if (stored) recordings.push_back(*std::move(stored));
+  }
   for (StoredRecording& recording : recordings) context_.catalog.AddRecordWrite(recording, transaction);
   co_return recordings;
 }
@@ -260,14 +266,16 @@ Task<Result<bool>> CallStore::CommitBatch(const Batch& batch) {
   if (!response || !response->conditions_held) {
     needs_read_ = true;
     needs_fence_ |= !response && batch.needs_write;
-    if (!response) co_return response.GetError();
-    co_return false;
+    if (response) co_return false;
+    for (const StoredRecording& recording : *recordings) unannounced_recording_ids_.insert(recording.id);
+    co_return response.GetError();
   }
   if (!batch.needs_write) co_return true;
   context_.counters.Increment("call_transactions");
   head_revision_ = response->revision;
   changes.ApplyTo(committed_);
   needs_fence_ = false;
+  unannounced_recording_ids_.clear();
   is_working_current_ = true;
   for (StoredRecording& recording : *recordings)
     context_.catalog.AnnounceWrite(recording, response->revision);

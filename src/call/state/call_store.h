@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 
 #include "base/counters.h"
 #include "base/io/backoff.h"
@@ -110,6 +111,8 @@ class CallStore {
   bool is_working_current_ = false;
   bool needs_read_ = true;
   bool needs_fence_ = false;
+  // Their writes had an unknown outcome. The fence rewrites those that exist, so that they reach the disks.
+  std::set<RecordingId> unannounced_recording_ids_;
   bool needs_attempt_ = false;
   std::map<uint64_t, Request> requests_;
   uint64_t next_request_number_ = 0;
