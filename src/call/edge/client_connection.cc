@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "call/protocol/control_plane_error.h"
 #include "call/protocol/placement_request.h"
 
 namespace ronde {
@@ -99,8 +100,11 @@ Status ClientConnection::Join(const JoinRequest& join) {
   if (session_ || is_joining_)
     return Error{ErrorCode::kConflict, "this connection has already joined a call"};
   const EdgeContext& context = host_.context;
-  if (!context.membership.HasLease())
-    return Error{ErrorCode::kUnavailable, "this node is cut off from the cluster: try another node"};
+  if (!context.membership.HasLease()) {
+    const Error error{ErrorCode::kUnavailable, "this node is cut off from the cluster: try another node"};
+    // The control hosts may be down. A resume has standbys to try at once.
+    return join.resume ? error : MakeControlPlaneError(error.message);
+  }
   Result<Admission> admission = AdmitClient(join, host_.token_key, context);
   if (!admission) return admission.GetError();
   admission_ = *std::move(admission);
