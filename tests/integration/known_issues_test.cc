@@ -105,7 +105,7 @@ TEST_F(KnownIssueTest, RemovedRoomCannotDialAgainWithItsPinUnderAnotherUri) {
   ASSERT_EQ(alice.FindLastMessage("call").at("participant_count"), 1);
   room.Dial(0, "call", [](SipMessage& invite) { invite.from.uri = "sip:renamed@room"; });
   world_.RunFor(2s);
-  ExpectKnownIssue("4.3", alice.FindLastMessage("call").at("participant_count") == 1);
+  EXPECT_EQ(alice.FindLastMessage("call").at("participant_count"), 1);
 }
 
 TEST_F(KnownIssueTest, RemovedParticipantCannotReturnWithATokenThatOutlastsTheRemoval) {
@@ -120,7 +120,7 @@ TEST_F(KnownIssueTest, RemovedParticipantCannotReturnWithATokenThatOutlastsTheRe
   }
   world_.RunFor(1min);
   alice.Connect(0, /*uses_join_token=*/true);
-  ExpectKnownIssue("4.3", !world_.RunUntil([&] { return alice.IsInCall(); }, 3s));
+  EXPECT_FALSE(world_.RunUntil([&] { return alice.IsInCall(); }, 3s));
 }
 
 TEST_F(KnownIssueTest, RoomResumesWithoutEtcd) {

@@ -1,6 +1,5 @@
 // The order of a room's tiles across two of its calls.
 
-#include "testing/known_issue.h"
 #include "tests/integration/api_test_support.h"
 #include "tests/integration/sip_room_test_support.h"
 
@@ -77,7 +76,7 @@ TEST_F(RoomRedialTest, RoomWithAPinGetsNoOlderTile) {
 
 TEST_F(RoomRedialTest, RoomGetsNoOlderTileWhileTheControllerIsPaused) {
   RedialRoom(/*is_controller_paused=*/true);
-  ExpectKnownIssue("2.3", !has_older_tile_);
+  EXPECT_FALSE(has_older_tile_);
 }
 
 }  // namespace

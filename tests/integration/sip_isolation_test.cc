@@ -1,6 +1,6 @@
 // A room's media reaches only its own call, and only while it is a member.
 
-#include "testing/known_issue.h"
+#include "gateway/sip/announced_ports.h"
 #include "tests/integration/api_test_support.h"
 #include "tests/integration/sip_room_test_support.h"
 
@@ -46,6 +46,13 @@ class SipIsolationTest : public ApiTest {
       room.SendRequest(room.CreateRequest("BYE"));
     }
     return reused_count;
+  }
+
+  std::set<uint16_t> ReadStoredPorts(int node_index) {
+    const MetadataEntry entry =
+        world_.GetMetadataService().ReadRange({GetStoredPortsKey(NodeId(node_index))}).at(0);
+    const std::vector<uint16_t> ports = StoredPortsFormat::Decode(entry.value, entry.key)->rtp_ports;
+    return {ports.begin(), ports.end()};
   }
 
   std::deque<ScriptedRoom> rooms_;
@@ -172,33 +179,127 @@ TEST_F(SipIsolationTest, PortOfARoomThatMissedItsTakeoverIsNotReusedAfterRestart
   }
 }
 
+// A caller at the entry screen is answered without a join, so only its ports need etcd.
 TEST_F(SipIsolationTest, PortThatWasAnnouncedWithoutEtcdIsNotReusedAfterACrash) {
   world_.RunFor(5s);
   world_.GetMetadataService().SetAvailable(false);
-  const std::set<uint16_t> ports = DialUnreachablePhones();
+  std::set<uint16_t> ports;
+  for (int index = 0; index < 20; ++index) {
+    const SipMessage response = AddPhone(kNatPhoneSdp).Dial(0, "first", [](SipMessage& invite) {
+      invite.request_uri.text = "sip:*@node";
+    });
+    rooms_.back().admitted_node = SocketAddress();
+    if (response.IsSuccess()) ports.insert(ReadAudioPort(response));
+    EXPECT_TRUE(response.IsSuccess() || response.status == 503);
+  }
+  ASSERT_THAT(ports.size(), testing::AllOf(testing::Ge(10), testing::Le(16)));
   cluster_.KillNode(0);
   world_.RunFor(5s);
   world_.GetMetadataService().SetAvailable(true);
   ASSERT_TRUE(cluster_.RestartNode(0, EventDisk::kEmpty));
   ASSERT_TRUE(cluster_.WaitUntilReady());
-  ExpectKnownIssue("LEAK-8", CountReusedPorts(ports) == 0);
+  EXPECT_EQ(CountReusedPorts(ports), 0);
+  EXPECT_TRUE(std::ranges::includes(ReadStoredPorts(0), ports));
 }
 
 TEST_F(SipIsolationTest, PortsOfConfirmedEndsAreReleased) {
   ScriptedRoom& room = AddPhone(kPhoneSdp);
-  ASSERT_EQ(room.Dial(0, "first").status, 200);
+  const uint16_t first_port = ReadAudioPort(room.Dial(0, "first"));
+  ASSERT_TRUE(ReadStoredPorts(0).contains(first_port));
   ASSERT_EQ(room.SendRequest(room.CreateRequest("BYE")).status, 200);
-  ASSERT_EQ(room.Dial(1, "first").status, 200);
+  const uint16_t second_port = ReadAudioPort(room.Dial(1, "first"));
   world_.RunFor(1s);
+  EXPECT_FALSE(ReadStoredPorts(0).contains(first_port));
   cluster_.DrainNode(1);
   world_.RunFor(2s);
+  EXPECT_FALSE(ReadStoredPorts(1).contains(second_port));
+  const SipMessage reinvite = *std::ranges::find(room.requests, "INVITE", &SipMessage::method);
+  const int owner_index = std::stoi(std::string(reinvite.FindHeader(kNodeIdHeader)));
+  ASSERT_TRUE(ReadStoredPorts(owner_index).contains(ReadAudioPort(reinvite)));
   RequestJson("POST", "/v1/calls/first/end");
   world_.RunFor(2s);
-  std::optional<Result<MetadataResponse>> response;
-  client_host_.GetMetadataStore().ExecuteTransaction({.reads = {{"/ronde/sip-ports/", true}}},
-                                                     [&](auto result) { response = std::move(result); });
-  ASSERT_TRUE(world_.RunUntil([&] { return response.has_value(); }, 2s));
-  EXPECT_TRUE((*response)->reads.front().empty());
+  EXPECT_FALSE(ReadStoredPorts(owner_index).contains(ReadAudioPort(reinvite)));
+}
+
+TEST_F(SipIsolationTest, NodeWhosePortsAreAllQuarantinedRefusesRoomsForADay) {
+  cluster_.KillNode(0);
+  StoredPorts stored;
+  const RtpPortRange range;
+  for (uint16_t port = range.first; port < range.last; port += 2) stored.rtp_ports.push_back(port);
+  world_.RunFor(2s);
+  ASSERT_TRUE(world_.GetMetadataService().ApplyTransaction(
+      {.writes = {{GetStoredPortsKey(NodeId{0}), StoredPortsFormat::Encode(stored)}}}));
+  ASSERT_TRUE(cluster_.RestartNode(0, EventDisk::kEmpty));
+  ASSERT_TRUE(cluster_.WaitUntilReady());
+  const SipMessage refusal = AddPhone(kNatPhoneSdp).Dial(0, "call");
+  EXPECT_EQ(refusal.status, 503);
+  EXPECT_THAT(std::string(refusal.FindHeader("Warning")), testing::HasSubstr("no free RTP port"));
+
+  cluster_.KillNode(0);
+  for (const uint16_t port : stored.rtp_ports)
+    stored.quarantine_end_times[port] = client_host_.GetWallTime() + 10s;
+  world_.RunFor(2s);
+  ASSERT_TRUE(world_.GetMetadataService().ApplyTransaction(
+      {.writes = {{GetStoredPortsKey(NodeId{0}), StoredPortsFormat::Encode(stored)}}}));
+  ASSERT_TRUE(cluster_.RestartNode(0, EventDisk::kEmpty));
+  ASSERT_TRUE(cluster_.WaitUntilReady());
+  EXPECT_EQ(rooms_.back().Dial(0, "call").status, 503);
+  world_.RunFor(10s);
+  EXPECT_EQ(rooms_.back().Dial(0, "call").status, 200);
+}
+
+TEST_F(SipIsolationTest, RoomThatIsRemovedWhileItsNodeIsDownGetsOneBye) {
+  Join("ada", 0);
+  const int node_index = FindController() == 1 ? 2 : 1;
+  ScriptedRoom& room = AddPhone(kPhoneSdp);
+  const SipMessage answer = room.Dial(node_index, "call");
+  world_.RunFor(1s);
+  cluster_.KillNode(node_index);
+  RequestJson("POST", fmt::format("/v1/calls/call/participants/sip-{}/remove",
+                                  answer.FindHeader(kParticipantIdHeader)));
+  world_.RunFor(3s);
+  EXPECT_EQ(room.CountRequests("INVITE"), 0);
+  EXPECT_EQ(room.CountRequests("BYE"), 1);
+}
+
+TEST_F(SipIsolationTest, RestoreEndsTheCallsOfRoomsFromBeforeAndAfterTheBackup) {
+  ASSERT_EQ(AddPhone(kPhoneSdp).Dial(0, "call").status, 200);
+  ASSERT_EQ(AddPhone(kPhoneSdp).Dial(1, "call").status, 200);
+  world_.RunFor(1s);
+  const auto backup = world_.GetMetadataService().TakeSnapshot();
+  ASSERT_EQ(rooms_.back().SendRequest(rooms_.back().CreateRequest("BYE")).status, 200);
+  ASSERT_EQ(AddPhone(kPhoneSdp).Dial(2, "later").status, 200);
+  world_.RunFor(2s);
+  RestoreBackup(backup);
+  world_.RunFor(10s);
+  for (const ScriptedRoom& room : rooms_) {
+    EXPECT_EQ(room.CountRequests("INVITE"), 0);
+    EXPECT_EQ(room.CountRequests("BYE") > 0, &room != &rooms_[1]);
+  }
+  EXPECT_THAT(RequestJson("GET", "/v1/calls").at("calls").as_array(), testing::IsEmpty());
+}
+
+TEST_F(SipIsolationTest, RemovalOfARoomThatHasHungUpLocksItsShortPinOnly) {
+  Join("ada", 0);
+  const auto issue_pin = [&] {
+    return std::string(RequestJson("POST", "/v1/sip/pins", R"({"call_id": "call"})").at("pin").as_string());
+  };
+  const auto dial_pin = [&](const std::string& pin) {
+    const SipMessage answer = AddPhone(kPhoneSdp).Dial(
+        1, "call", [&](SipMessage& invite) { invite.request_uri.text = fmt::format("sip:*{}@node", pin); });
+    world_.RunFor(1s);
+    return std::string(answer.FindHeader(kParticipantIdHeader));
+  };
+  const std::string pin = issue_pin();
+  const std::string participant_id = dial_pin(pin);
+  ASSERT_EQ(rooms_.back().SendRequest(rooms_.back().CreateRequest("BYE")).status, 200);
+  world_.RunFor(1s);
+  RequestJson("POST", fmt::format("/v1/calls/call/participants/sip-{}/remove", participant_id));
+  dial_pin(pin);
+  EXPECT_EQ(rooms_.back().CountRequests("BYE"), 1);
+  EXPECT_EQ(RequestJson("GET", "/v1/calls/call").at("participant_count"), 1);
+  dial_pin(issue_pin());
+  EXPECT_EQ(RequestJson("GET", "/v1/calls/call").at("participant_count"), 2);
 }
 
 TEST_F(SipIsolationTest, RemovedRoomCannotDialAgainWithItsPin) {
@@ -221,12 +322,13 @@ TEST_F(SipIsolationTest, RemovedRoomCannotDialAgainWithItsPin) {
   room.StartMicrophone();
   EXPECT_EQ(CountAudiblePackets(listener), 0);
   EXPECT_EQ(count_participants(), 2);
-  ASSERT_EQ(room.Dial(2, "call", [](SipMessage& invite) { invite.from.uri = "sip:other@gateway"; }).status,
-            200);
-  EXPECT_EQ(count_participants(), 3);
+  EXPECT_EQ(room.Dial(2, "call", [](SipMessage& invite) { invite.from.uri = "sip:other@gateway"; }).status,
+            403);
+  EXPECT_EQ(AddPhone(kPhoneSdp).Dial(2, "call").status, 403);
+  EXPECT_EQ(count_participants(), 2);
   RequestJson("POST", path + "readmit");
   ASSERT_EQ(room.Dial(2, "call").status, 200);
-  EXPECT_EQ(count_participants(), 4);
+  EXPECT_EQ(count_participants(), 3);
 }
 
 TEST_F(SipIsolationTest, PhoneIsToldWhileTheRecordingIsNotSaved) {

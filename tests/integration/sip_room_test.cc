@@ -352,7 +352,7 @@ TEST_F(SipRoomTest, ContinuesFromEtcdAfterAllNodesWereLost) {
   const std::string key(40, 'B');
   ScriptedRoom& room =
       DialRoom(CreateSdp(fmt::format("{}a=crypto:1 AES_CM_128_HMAC_SHA1_80 inline:{}\n", kMode1, key)));
-  EXPECT_THAT(ListRoomKeys(), AllOf(SizeIs(2), Each(Field(&MetadataEntry::value, Not(HasSubstr(key))))));
+  EXPECT_THAT(ListDialogs(), AllOf(SizeIs(1), Each(Field(&StoredDialog::ciphertext, Not(HasSubstr(key))))));
   for (size_t takeover_count = 1; takeover_count <= 2; ++takeover_count) {
     RestartAllNodes();
     ASSERT_TRUE(WaitForOwnTile(room));
@@ -367,31 +367,77 @@ TEST_F(SipRoomTest, ContinuesFromEtcdAfterAllNodesWereLost) {
   EXPECT_EQ(std::ranges::adjacent_find(room.frames, std::greater_equal(), get_capture_time),
             room.frames.end());
 
-  // Only the key of the last owner remains, until that is revoked.
   EXPECT_EQ(room.SendRequest(room.CreateRequest("BYE")).status, 200);
   world_.RunFor(1s);
-  EXPECT_THAT(ListRoomKeys(), SizeIs(1));
-  cluster_.KillNode(GetOwner(room));
-  world_.RunFor(2s);
-  EXPECT_THAT(ListRoomKeys(), SizeIs(0));
+  EXPECT_THAT(ListDialogs(), SizeIs(0));
 }
 
-TEST_F(SipRoomTest, ContinuesWhenAllNodesAreLostBetweenAClaimAndTheMoveOfItsRecord) {
+TEST_F(SipRoomTest, ContinuesWhenAllNodesAreLostRightAfterAClaim) {
   ScriptedRoom& room = DialRoom();
   world_.RunFor(2s);
-  const auto count_keys = [&](const std::string& prefix) {
-    return world_.GetMetadataService().ReadRange({prefix, true}).size();
-  };
   cluster_.KillNode(0);
-  ASSERT_TRUE(world_.RunUntil([&] { return count_keys("/ronde/rooms/") == 1; }, 3s));
-  ASSERT_EQ(count_keys("/ronde/room-records/v1/0/"), 1) << "the claim writes only its own key";
+  ASSERT_TRUE(world_.RunUntil([&] { return ListDialogs().at(0).term == 1; }, 3s));
   RestartAllNodes();
   ASSERT_TRUE(WaitForOwnTile(room));
   world_.RunFor(4s);
-  EXPECT_EQ(count_keys("/ronde/room-records/"), 1);
+  EXPECT_THAT(ListDialogs(), ElementsAre(Field(&StoredDialog::term, 2)));
   EXPECT_EQ(room.SendRequest(room.CreateRequest("BYE")).status, 200);
   world_.RunFor(1s);
-  EXPECT_EQ(count_keys("/ronde/room-records/") + count_keys("/ronde/rooms/"), 0);
+  EXPECT_THAT(ListDialogs(), SizeIs(0));
+}
+
+TEST_F(SipRoomTest, ContinuesWhenAllNodesAreLostRightAfterTheAnswer) {
+  ScriptedRoom& room = AddRoom();
+  ASSERT_EQ(room.Dial(0, "call").status, 200);
+  RestartAllNodes();
+  room.StartCamera();
+  EXPECT_TRUE(WaitForOwnTile(room));
+}
+
+// One of the subsets has both standbys and the call's controller.
+TEST_F(SipRoomTest, ContinuesWhenItsNodeAndAnyThreeOthersCrash) {
+  ScriptedRoom& room = DialRoom();
+  for (int offset = 1, owner = 0; offset <= 8; ++offset, owner = GetOwner(room)) {
+    const int survivor = (owner + 1 + offset % 4) % 5;
+    for (int index = 0; index < 5; ++index) {
+      if (index != survivor) cluster_.KillNode(index);
+    }
+    for (int index = 0; index < 5; ++index)
+      ASSERT_TRUE(index == survivor || cluster_.RestartNode(index, EventDisk::kEmpty));
+    ASSERT_TRUE(WaitForOwnTile(room)) << "offset=" << offset;
+    world_.RunFor(3s);
+    ASSERT_EQ(room.CountRequests("INVITE"), offset);
+  }
+  EXPECT_GT(SumCounter("sip_restored_records"), 0);
+}
+
+TEST_F(SipRoomTest, CommitsAnOfferThatItAcceptedWithoutEtcd) {
+  ScriptedRoom& room = DialRoom();
+  world_.GetMetadataService().SetAvailable(false);
+  ASSERT_EQ(room.SendOffer(CreateSdp("b=AS:512\n")).status, 200);
+  const uint64_t version = ListDialogs().at(0).version;
+  world_.RunFor(5s);
+  world_.GetMetadataService().SetAvailable(true);
+  EXPECT_TRUE(world_.RunUntil([&] { return ListDialogs().at(0).version > version; }, 3s));
+}
+
+TEST_F(SipRoomTest, RefusesAnInviteWithoutEtcdAndKeepsRunningCalls) {
+  ScriptedRoom& running_room = DialRoom();
+  world_.GetMetadataService().SetAvailable(false);
+  for (const CallId call_id : {"call", "other"}) {
+    for (const std::string& sdp :
+         {CreateSdp(), std::string("v=0\nc=IN IP4 {ip}\nm=audio {audio} RTP/AVP 0\n")}) {
+      const SipMessage response = AddRoom(sdp).Dial(1, call_id);
+      EXPECT_EQ(response.status, 503);
+      EXPECT_EQ(response.FindHeader("Retry-After"), "1");
+      EXPECT_THAT(std::string(response.FindHeader("Warning")), HasSubstr("control_plane_unavailable"));
+    }
+  }
+  EXPECT_TRUE(WaitForOwnTile(running_room));
+  world_.GetMetadataService().SetAvailable(true);
+  world_.RunFor(2s);
+  EXPECT_THAT(ListDialogs(), SizeIs(1));
+  EXPECT_EQ(rooms_.back().Dial(1, "call").status, 200);
 }
 
 TEST_F(SipRoomTest, DeletesThePersistedRecordOfARoomThatHasVanished) {
@@ -399,7 +445,7 @@ TEST_F(SipRoomTest, DeletesThePersistedRecordOfARoomThatHasVanished) {
   RestartAllNodes();
   world_.RunFor(45s);
   EXPECT_EQ(SumCounter("sip_takeovers"), 1);
-  EXPECT_THAT(ListRoomKeys(), SizeIs(1));
+  EXPECT_THAT(ListDialogs(), SizeIs(0));
 }
 
 TEST_F(SipRoomTest, LeavesOutItsOwnTileWhileItIsTheCompositesOnlyConsumer) {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include "call/state/call_keys.h"
 #include "media/stamp/frame_stamp.h"
 #include "rtc/sip/room_headers.h"
 #include "tests/integration/scripted_room_test_support.h"
@@ -91,12 +92,14 @@ class SipRoomTest : public ::testing::Test {
     return sum;
   }
 
-  std::vector<MetadataEntry> ListRoomKeys() {
-    std::optional<Result<MetadataResponse>> response;
-    cluster_.AddClientHost().GetMetadataStore().ExecuteTransaction(
-        {.reads = {{"/ronde/room", true}}}, [&](auto result) { response = std::move(result); });
-    RONDE_CHECK(world_.RunUntil([&] { return response.has_value(); }, 2s));
-    return (*response)->reads.front();
+  std::vector<StoredDialog> ListDialogs() {
+    std::vector<StoredDialog> dialogs;
+    for (const MetadataEntry& entry :
+         world_.GetMetadataService().ReadRange({GetSessionPrefix("call"), true})) {
+      if (const auto dialog = SessionFormat::Decode(entry.value, entry.key)->dialog)
+        dialogs.push_back(*dialog);
+    }
+    return dialogs;
   }
 
   void RestartAllNodes() {

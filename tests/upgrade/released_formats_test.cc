@@ -8,7 +8,6 @@
 
 #include "base/hash.h"
 #include "cluster/membership/membership_keys.h"
-#include "gateway/sip/room_record_store.h"
 #include "pipeline/encoding/ownership_record.h"
 #include "platform/files.h"
 #include "recording/catalog/catalog_format.h"
@@ -144,37 +143,6 @@ TEST(ReleasedFormatsTest, ReadsResumeTokensOfPublisherAndViewer) {
   expected.can_publish = false;
   EXPECT_EQ(Serialize(*DecodeResumePayload(AsBytes(ReadFixture("viewer_resume_token.bin")))),
             Serialize(expected));
-}
-
-TEST(ReleasedFormatsTest, ReadsRoomDialogClaimAndOwner) {
-  const SipDialog dialog{.call_id = "dialog",
-                         .local = {"sip:l", "l-tag"},
-                         .remote = {"sip:r", "r-tag"},
-                         .local_sequence_number = 21,
-                         .remote_sequence_number = 22,
-                         .remote_target = {.text = "sip:u@h:23", .user = "u", .host = "h", .port = 23},
-                         .routes = {{.text = "sip:p", .host = "p", .port = 24}},
-                         .next_hop = {SipProtocol::kTls, ParseAddress("10.0.0.3:25"), 26}};
-  const RoomRecord expected{
-      .admission = CreateAdmission(),
-      .dialog = dialog,
-      .term = 27,
-      .claim_revision = 28,
-      .standbys = {MakeNode(29)},
-      .remote_sdp = "remote",
-      .local_sdp = "local",
-      .origin = {.session_id = 30, .version = 31, .address = ParseAddress("10.0.0.4:32")},
-      .peer_addresses = {ParseAddress("10.0.0.5:33")},
-      .session_timer = {34us, true},
-      .reported_video_status = "status",
-      .srtp_indexes = {{MediaKind::kVideo, {{35, 36}}}},
-      .composite_time = MakeCaptureTime(37),
-      .camera_clock = {.rtp_timestamp = 38, .arrival_time = MakeWallTime(39)}};
-  const MetadataEntry entry{GetRecordPrefix(MakeNode(3)) + "1", ReadFixture("room_dialog.bin")};
-  EXPECT_EQ(Serialize(*DecryptRoomRecord(entry, "token key")), Serialize(expected));
-  EXPECT_EQ(Serialize(*ClaimLayout::Deserialize<RoomClaim>(AsBytes(ReadFixture("room_claim.bin")))),
-            Serialize(RoomClaim{.owner = MakeNode(1), .term = 2}));
-  EXPECT_EQ(*OwnerLayout::Deserialize<NodeIdentity>(AsBytes(ReadFixture("room_owner.bin"))), MakeNode(1));
 }
 
 TEST(ReleasedFormatsTest, ReadsSampleConfigurationFiles) {

@@ -141,7 +141,6 @@ EdgeReportResponse CallController::ApplyReport(NodeIdentity edge_node, EdgeRepor
     if (!edge.HasConnections()) edge.expiry_time = now;
     if (context_.membership.IsRevoked(edge_node)) HandleNodeRevoked(edge_node);
     ScheduleUpdate();
-    response.rejoins = ListRejoins(report);
   }
   // The edge must not admit a participant under an earlier state that names a recording.
   const bool may_name_recording =
@@ -151,17 +150,6 @@ EdgeReportResponse CallController::ApplyReport(NodeIdentity edge_node, EdgeRepor
   if (state_.version != 0 && state_.version != report.state_version && !is_adoption_pending_)
     response.state = state_;
   return response;
-}
-
-std::vector<Rejoin> CallController::ListRejoins(const EdgeReport& report) const {
-  const std::set<Rung>& rungs = renditions_.GetCompositeRungs();
-  std::vector<Rejoin> rejoins;
-  for (const Participant& participant : report.participants) {
-    if (participant.is_dialling && !rungs.empty())
-      rejoins.push_back({participant.id, participant.generation,
-                         rungs.size() == 1 ? std::optional(*rungs.begin()) : std::nullopt});
-  }
-  return rejoins;
 }
 
 void CallController::ApplyConnections(NodeIdentity edge_node, EdgeReport& report,
@@ -228,6 +216,7 @@ void CallController::AdoptState(const CallState& state) {
   is_adoption_pending_ |= !std::exchange(has_adopted_state_, true);
   if (state.needs_h264_cameras) h264_end_time_ = context_.scheduler.GetNow() + kH264Hold;
   renditions_.AdoptRenditions(state.renditions);
+  renditions_.AddCompositeRungs(state.composite_rungs);
   is_composite_recorded_ |= state.recording_id.has_value();
   coordinator_.AdoptRecording(state);
   for (const Participant* participant : state.ListParticipants()) {
@@ -386,6 +375,7 @@ void CallController::UpdateState() {
     is_composite_recorded_ = true;
   }
   state.renditions = renditions_.ListStatuses();
+  state.composite_rungs = renditions_.GetCompositeRungs();
   // Without authority no placement is attempted, so a composite without a status counts as refused.
   const bool is_placement_blocked =
       !context_.membership.HasAuthority() && !monitor.FindSuspendedWriter() &&

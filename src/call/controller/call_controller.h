@@ -85,7 +85,6 @@ class CallController {
   void UpdateState();
   RenditionDemand ComputeDemand(const CallState& state) const;
   void PublishState(CallState state);
-  std::vector<Rejoin> ListRejoins(const EdgeReport& report) const;
   void CopySpeakerOrder();
   std::vector<NodeId> ListReportingEdges() const;
 

@@ -48,6 +48,7 @@ void CallCoordinator::HandleRecord(const CallChanges* changes) {
   presence_.HandleRecord(record, changes);
   meeting_.HandleRecord(record);
   monitor_.HandleRecord(record);
+  if (changes == nullptr) dialogs_.RunMaintenance(record);
   if (changes != nullptr) {
     for (const CallEvent& event : changes->events) {
       if (event.type == CallEventType::kRecordingStopped)
@@ -125,15 +126,20 @@ bool CallCoordinator::MayMeetingResume() const {
 
 void CallCoordinator::HandleJoin(const JoinCallRequest& request, const Callback<JoinOutcome>& callback) {
   HandleDepartures(request.departures, [](const Status&) {});
-  const auto create_command =
-      [this, join = JoinCall{request.participant, request.has_media}](const CallRecord& record) mutable {
-        join.absence = meeting_.FindAbsenceForJoin(record, join.participant.identity);
-        return CallCommand{join};
-      };
+  const NewSession& session = request.session;
+  const auto create_command = [this, join = JoinCall{session.participant, session.has_media, std::nullopt,
+                                                     session.credentials,
+                                                     session.dialog}](const CallRecord& record) mutable {
+    join.absence = meeting_.FindAbsenceForJoin(record, join.participant.identity);
+    return CallCommand{join};
+  };
   store_.AddRequest(
-      {create_command, request_time_ + request.timeout, [callback](const Result<CommandResult>& result) {
-         result ? callback(JoinOutcome{result->session_number, result->eviction})
-                : callback(result.GetError());
+      {create_command, request_time_ + request.timeout,
+       [this, callback, participant_id = session.participant.id](const Result<CommandResult>& result) {
+         if (!result) return callback(result.GetError());
+         const SessionRecord* stored = FindRecord()->FindSession(participant_id);
+         callback(JoinOutcome{result->session_number, result->eviction,
+                              stored != nullptr && stored->may_be_redial});
        }});
 }
 
@@ -257,6 +263,7 @@ bool CallCoordinator::RunMaintenance() {
   if (record == nullptr)
     return is_needed || is_woken_ || context_.scheduler.GetNow() - request_time_ < kUnreadCallTimeout;
   presence_.RunMaintenance(*record);
+  dialogs_.RunMaintenance(*record);
   meeting_.RunMaintenance(*record);
   const bool has_due_work = !ListDueCommands(*record).empty() || store_.HasExpired();
   if (has_due_work) store_.ScheduleCommit();

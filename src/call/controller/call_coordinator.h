@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "call/controller/command_client.h"
+#include "call/controller/dialog_supervisor.h"
 #include "call/controller/recorded_meeting.h"
 #include "call/controller/recording_monitor.h"
 #include "call/state/call_store.h"
@@ -44,6 +45,8 @@ class CallCoordinator {
   RecordingMonitor& GetRecordingMonitor() { return monitor_; }
   const RecordingMonitor& GetRecordingMonitor() const { return monitor_; }
 
+  DialogSupervisor& GetDialogs() { return dialogs_; }
+
   void HandleJoin(const JoinCallRequest& request, const Callback<JoinOutcome>& callback);
   void HandleDepartures(std::span<const Departure> departures, const Callback<std::monostate>& callback);
   // `requester` is the participant who has sent it.
@@ -84,6 +87,7 @@ class CallCoordinator {
   RecordedMeeting meeting_;
   RecordingMonitor monitor_;
   CallStore store_;
+  DialogSupervisor dialogs_{context_, call_id_, store_};
   uint64_t checked_sequence_ = 0;
   std::deque<RecordingRequest> recording_requests_;
   Timestamp request_time_ = context_.scheduler.GetNow();

@@ -179,6 +179,18 @@ void ControllerService::RegisterCommandHandlers() {
         const Result<CallCoordinator*> coordinator = GetCoordinator(request.call_id, sender);
         coordinator ? (*coordinator)->HandleJoin(request, responder) : responder(coordinator.GetError());
       }));
+  registrations_.push_back(messenger.RegisterRequestHandler<ClaimDialogRequest>(
+      [this](const MessageSender& sender, const ClaimDialogRequest& request, const auto& responder) {
+        const Result<CallCoordinator*> coordinator = GetCoordinator(request.call_id, sender);
+        coordinator ? (*coordinator)->GetDialogs().HandleClaim(request.claim, responder)
+                    : responder(coordinator.GetError());
+      }));
+  registrations_.push_back(messenger.RegisterRequestHandler<UpdateDialogRequest>(
+      [this](const MessageSender&, const UpdateDialogRequest& request, const auto& responder) {
+        const Result<CallCoordinator*> coordinator = GetCoordinator(request.call_id);
+        coordinator ? (*coordinator)->GetDialogs().HandleUpdate(request.update, responder)
+                    : responder(coordinator.GetError());
+      }));
   // A leave is true whatever has become of the node that reports it.
   registrations_.push_back(messenger.RegisterRequestHandler<LeaveCallRequest>(
       [this](const MessageSender&, const LeaveCallRequest& request, const auto& responder) {

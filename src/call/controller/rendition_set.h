@@ -58,6 +58,7 @@ class RenditionSet {
   bool IsRefused(const RenditionKey& key) const;
   // Of all composites so far, also stopped ones.
   const std::set<Rung>& GetCompositeRungs() const { return composite_rungs_; }
+  void AddCompositeRungs(const std::set<Rung>& rungs) { composite_rungs_.insert(rungs.begin(), rungs.end()); }
 
  private:
   struct Entry {

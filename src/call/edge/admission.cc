@@ -39,9 +39,9 @@ Result<Admission> AdmitNewClient(const std::string& token, const KeyRing& token_
       VerifyJoinToken(token, token_key, external_time, context.membership.GetTokenCutoff());
   if (!claims) return claims.GetError();
   Admission admission = CreateAdmission(*claims, scheduler);
+  admission.join_token_expiry_time = scheduler.GetWallTime() + (claims->expiry_time - external_time);
   admission.token_expiry_time =
-      scheduler.GetWallTime() +
-      std::min<TimeDelta>(claims->expiry_time - external_time, kResumeTokenLifetime);
+      std::min(admission.join_token_expiry_time, scheduler.GetWallTime() + kResumeTokenLifetime);
   return admission;
 }
 

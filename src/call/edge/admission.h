@@ -21,6 +21,7 @@ struct Admission {
   TimeDelta composite_time_lead{};
   // Of the client's latest token. It is not part of a token's payload.
   WallTime token_expiry_time;
+  WallTime join_token_expiry_time;  // Likewise. Not set by a resume.
 
   RONDE_SERIALIZE(composite_time_limit, call_id, participant, can_record, can_publish, composite_time_lead)
 };

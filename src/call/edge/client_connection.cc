@@ -186,8 +186,9 @@ Status ClientConnection::PrepareSession(const JoinRequest& join) {
     return kOk;
   }
   EdgeCall& call = host_.get_call(admission_.call_id);
-  pending_join_ = call.CommitJoin(admission_.participant,
-                                  std::ranges::any_of(join.sources, &SourceDeclaration::is_enabled),
+  pending_join_ = call.CommitJoin({admission_.participant,
+                                   std::ranges::any_of(join.sources, &SourceDeclaration::is_enabled),
+                                   {admission_.join_token_expiry_time}},
                                   join.has_signalling_connection ? kCommitTimeout : kHttpCommitTimeout,
                                   [this, join, offer = std::move(offer)](const Result<JoinOutcome>& outcome) {
                                     is_joining_ = false;

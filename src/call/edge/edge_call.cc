@@ -34,7 +34,7 @@ EdgeCall::EdgeCall(const EdgeContext& context, const CallId& call_id)
            std::bind_front(&EdgeCall::RemoveSuperseded, this),
            std::bind_front(&EdgeCall::ApplySettings, this),
            std::bind_front(&EdgeCall::HandleAcknowledgement, this),
-           std::bind_front(&EdgeCall::HandleAcceptance, this), std::bind_front(&EdgeCall::HandleRejoin, this),
+           std::bind_front(&EdgeCall::HandleAcceptance, this),
            [this] { return pause_detector_.FindPauseStart(context_.scheduler.GetNow()).has_value(); }}),
       audio_(context, call_id,
              {[this](ParticipantId participant_id) {
@@ -83,11 +83,6 @@ void EdgeCall::AdmitIfListed(LocalParticipant& local) {
   const CallState& state = GetState();
   local.is_admitted = local.participant.generation == 1 || is_listed(state.publishers) ||
                       (state.attendees && is_listed(*state.attendees));
-}
-
-void EdgeCall::HandleRejoin(const Rejoin& rejoin) {
-  LocalParticipant* local = FindGeneration(rejoin.participant_id, rejoin.generation);
-  if (local != nullptr && local->member != nullptr) local->member->HandleRejoin(rejoin.rung);
 }
 
 void EdgeCall::HandleAcceptance(const ConnectionGenerations& generations) {

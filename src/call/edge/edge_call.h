@@ -27,8 +27,6 @@ class EdgeCall {
     virtual ~Member() = default;
     // The result of `IsAdmitted` has become true.
     virtual void HandleAdmission() = 0;
-    // See Rejoin.
-    virtual void HandleRejoin(std::optional<Rung> rung) = 0;
     virtual void HandleMediaChange() = 0;
     virtual void HandleCallOverview(const Broadcast<CallOverview>& overview) = 0;
     // A newer connection of the participant or of its identity exists.
@@ -48,9 +46,8 @@ class EdgeCall {
 
   // See `SessionLink::CommitJoin`. The participant needs its session number before `AddMember`, or if it
   // `is_dialling`, before it is answered.
-  Registration CommitJoin(const Participant& participant, bool has_media, TimeDelta timeout,
-                          SessionLink::JoinCallback callback) {
-    return session_link_.CommitJoin(participant, has_media, timeout, std::move(callback));
+  Registration CommitJoin(NewSession session, TimeDelta timeout, SessionLink::JoinCallback callback) {
+    return session_link_.CommitJoin(std::move(session), timeout, std::move(callback));
   }
   // Returns false if this node already serves the same or a later generation of the participant.
   // With `is_handover`, the member receives media while the roster lists the participant's previous
@@ -145,7 +142,6 @@ class EdgeCall {
   LocalParticipant* FindGeneration(ParticipantId participant_id, uint32_t generation);
   const LocalParticipant* FindGeneration(ParticipantId participant_id, uint32_t generation) const;
   void AdmitIfListed(LocalParticipant& local);
-  void HandleRejoin(const Rejoin& rejoin);
   void HandleAcceptance(const ConnectionGenerations& generations);
   // Sends the message to its local recipients, or holds it while this node has no lease.
   void DeliverData(const DataMessage& message);

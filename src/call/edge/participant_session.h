@@ -82,9 +82,6 @@ class ParticipantSession final : private EdgeCall::Member {
   };
 
   void HandleAdmission() override;
-  void HandleRejoin(std::optional<Rung> rung) override {
-    if (participant_.is_dialling) egress_->SetPreviousComposite(rung);
-  }
   void HandleMediaChange() override { egress_->UpdateSlots(); }
   void HandleCallOverview(const Broadcast<CallOverview>& overview) override;
   void HandleSuperseded() override;

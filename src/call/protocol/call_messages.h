@@ -12,16 +12,6 @@ namespace ronde {
 // Each pair names one connection of a participant.
 using ConnectionGenerations = std::vector<std::pair<ParticipantId, uint32_t>>;
 
-// A new participant whose identity may have seen one of the call's composites in an earlier session.
-struct Rejoin {
-  ParticipantId participant_id{};
-  uint32_t generation = 0;
-  // Of that composite. Absent if the call has had several.
-  std::optional<Rung> rung;
-
-  RONDE_SERIALIZE(participant_id, generation, rung)
-};
-
 struct EdgeReportResponse {
   // Set if the edge's state is not the current one.
   std::optional<CallState> state;
@@ -33,9 +23,8 @@ struct EdgeReportResponse {
   // Connections that must wait: a handover of a participant whose current edge may not have reported yet, and
   // a session whose return must be committed first.
   ConnectionGenerations deferred_generations;
-  std::vector<Rejoin> rejoins;
 
-  RONDE_SERIALIZE(state, superseded_generations, settings, deferred_generations, rejoins)
+  RONDE_SERIALIZE(state, superseded_generations, settings, deferred_generations)
 };
 
 // Everything that one edge node knows about a call. Sent on each change and each second.

@@ -15,6 +15,17 @@ Error MakeEvictionError(DepartureReason reason) {
                                             : "the call has ended"};
 }
 
+void JoinCredentials::AddCredentials(const JoinCredentials& other) {
+  // Bounds a call's head. Most calls have one PIN.
+  constexpr size_t kMaxPinHashCount = 16;
+  expiry_time = std::max(expiry_time, other.expiry_time);
+  for (const uint64_t hash : other.pin_hashes) {
+    if (pin_hashes.size() == kMaxPinHashCount && !pin_hashes.contains(hash))
+      pin_hashes.erase(pin_hashes.begin());
+    pin_hashes.insert(hash);
+  }
+}
+
 std::optional<DepartureReason> CallSettings::FindEviction(const Participant& participant) const {
   // The join was committed after these settings, which may be outdated.
   if (participant.session_number > ToInteger(version)) return std::nullopt;

@@ -16,12 +16,24 @@ std::string_view GetName(DepartureReason reason);
 // Returns the error for a participant who is refused with kRemoved or kCallEnded.
 Error MakeEvictionError(DepartureReason reason);
 
+// What one or several participants have joined with.
+struct JoinCredentials {
+  WallTime expiry_time;  // Of a join token or digest credentials.
+  std::set<uint64_t> pin_hashes;
+
+  void AddCredentials(const JoinCredentials& other);
+  bool operator==(const JoinCredentials&) const = default;
+  RONDE_SERIALIZE(expiry_time, pin_hashes)
+};
+
 struct Removal {
   // If the identity came with a PIN, its caller's sessions from this number on are refused too.
   uint64_t sequence = 0;
+  // The removal lasts until they expire. Their PINs admit no new session.
+  JoinCredentials credentials;
 
   bool operator==(const Removal&) const = default;
-  RONDE_SERIALIZE(sequence)
+  RONDE_SERIALIZE(sequence, credentials)
 };
 
 // What the server API has decided about one call. Only `ApplyCommand` changes it. The controller passes it on

@@ -2,6 +2,7 @@
 
 #include <limits>
 #include <optional>
+#include <set>
 #include <string>
 #include <variant>
 #include <vector>
@@ -97,6 +98,8 @@ struct CallState {
   std::optional<SaveFault> recording_fault;
   // The nodes with connections, for whose reports a successor waits.
   std::vector<NodeIdentity> edge_nodes;
+  // Of all composites so far, also stopped ones and those of earlier controllers.
+  std::set<Rung> composite_rungs;
 
   // Returns the publishers and the attendees, in order of joining.
   std::vector<const Participant*> ListParticipants() const;
@@ -107,7 +110,7 @@ struct CallState {
   bool operator==(const CallState&) const = default;
   RONDE_SERIALIZE(controller, version, participant_count, active_speaker, publishers, audio_nodes, renditions,
                   recording_id, speaker_change_count, attendees, settings_version, recording_fault,
-                  needs_h264_cameras, edge_nodes)
+                  needs_h264_cameras, edge_nodes, composite_rungs)
 };
 
 // Returns the stream that carries the loudest speakers of `call_id` whom `node` serves.

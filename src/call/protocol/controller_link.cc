@@ -118,7 +118,6 @@ void ControllerLink::HandleResponse(Result<EdgeReportResponse> response) {
   if (has_changes_) ScheduleReport();
   if (!response->deferred_generations.empty())
     report_timer_.StartNoLaterThan(scheduler_.GetNow() + kDeferralRetryDelay);
-  for (const Rejoin& rejoin : response->rejoins) callbacks_.on_rejoin(rejoin);
   if (response->settings) ApplySettings(*response->settings);
   callbacks_.on_acknowledged();
   if (response->state) HandleState(*std::move(response->state));

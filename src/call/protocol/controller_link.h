@@ -31,7 +31,6 @@ class ControllerLink {
     std::function<void()> on_acknowledged = [] {};
     // The controller has accepted these connections of a report. Runs after the other callbacks.
     std::function<void(const ConnectionGenerations&)> on_accepted = [](const ConnectionGenerations&) {};
-    std::function<void(const Rejoin&)> on_rejoin = [](const Rejoin&) {};
     // Returns true while the node may not have read the leaves and losses of a pause.
     std::function<bool()> is_catching_up = [] { return false; };
   };

@@ -27,11 +27,9 @@ SessionLink::SessionLink(CallId call_id, Scheduler& scheduler, Messenger& messen
       leave_backoff_(kLeaveRetryPolicy),
       leave_timer_(scheduler, [this] { SendLeaves(); }) {}
 
-Registration SessionLink::CommitJoin(const Participant& participant, bool has_media, TimeDelta timeout,
-                                     JoinCallback callback) {
+Registration SessionLink::CommitJoin(NewSession session, TimeDelta timeout, JoinCallback callback) {
   const uint64_t join_number = next_join_number_++;
-  joins_[join_number] = {
-      {call_id_, participant, has_media}, scheduler_.GetNow() + timeout, std::move(callback)};
+  joins_[join_number] = {{call_id_, std::move(session)}, scheduler_.GetNow() + timeout, std::move(callback)};
   SendJoin(join_number);
   return Registration(guard_.Bind([this, join_number] { CancelJoin(join_number); }));
 }
@@ -44,7 +42,8 @@ void SessionLink::SendJoin(uint64_t join_number) {
   request.timeout = timeout - kResponseAllowance;
   request.departures.clear();
   for (const Leave& leave : leaves_) {
-    if (leave.identity == request.participant.identity && request.departures.size() < kMaxLeavesPerRequest)
+    if (leave.identity == request.session.participant.identity &&
+        request.departures.size() < kMaxLeavesPerRequest)
       request.departures.push_back(DescribeLeave(leave));
   }
   messenger_.Call(SelectController(membership_, call_id_).id, request, timeout,
@@ -73,7 +72,7 @@ void SessionLink::HandleJoinResponse(uint64_t join_number, const Result<JoinOutc
 
 void SessionLink::CancelJoin(uint64_t join_number) {
   if (const auto join = joins_.extract(join_number))
-    CommitDeparture(join.mapped().request.participant, Departure::Type::kUnadmitted);
+    CommitDeparture(join.mapped().request.session.participant, Departure::Type::kUnadmitted);
 }
 
 void SessionLink::CommitDeparture(const Participant& participant, Departure::Type type, TimeDelta age,

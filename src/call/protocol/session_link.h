@@ -21,8 +21,7 @@ class SessionLink {
   // Calls back once, from a later task, unless the result is destroyed first. Without a commit within
   // `timeout`, the error is `control_plane_unavailable`. A join that failed or was cancelled may still be
   // committed, so it is followed by a leave.
-  Registration CommitJoin(const Participant& participant, bool has_media, TimeDelta timeout,
-                          JoinCallback callback);
+  Registration CommitJoin(NewSession session, TimeDelta timeout, JoinCallback callback);
   // Repeats the departure until a controller has committed what follows from it. See `Departure`.
   void CommitDeparture(const Participant& participant, Departure::Type type, TimeDelta age = {},
                        TimeDelta uncertainty = {});

@@ -3,6 +3,7 @@
 // What an edge asks a call's controller to commit. A response follows the commit.
 
 #include "call/protocol/call_settings.h"
+#include "call/protocol/dialog_messages.h"
 #include "cluster/membership/message.h"
 
 namespace ronde {
@@ -26,11 +27,21 @@ struct Departure {
   RONDE_SERIALIZE(participant_id, generation, type, age, uncertainty)
 };
 
+struct NewSession {
+  Participant participant;
+  bool has_media = false;  // It has an enabled source.
+  JoinCredentials credentials;
+  std::optional<StoredDialog> dialog;  // Of a room.
+
+  RONDE_SERIALIZE(participant, has_media, credentials, dialog)
+};
+
 struct JoinOutcome {
   uint64_t session_number = 0;  // Zero with `eviction`.
   std::optional<DepartureReason> eviction;
+  bool may_be_redial = false;  // See `SessionRecord`.
 
-  RONDE_SERIALIZE(session_number, eviction)
+  RONDE_SERIALIZE(session_number, eviction, may_be_redial)
 };
 
 struct JoinCallRequest {
@@ -38,14 +49,13 @@ struct JoinCallRequest {
   using Response = JoinOutcome;
 
   CallId call_id;
-  Participant participant;
-  bool has_media = false;
+  NewSession session;
   // The edge refuses its client after this time.
   TimeDelta timeout{};
   // The uncommitted ones of the same identity, which would otherwise count as replaced.
   std::vector<Departure> departures;
 
-  RONDE_SERIALIZE(call_id, participant, has_media, timeout, departures)
+  RONDE_SERIALIZE(call_id, session, timeout, departures)
 };
 
 struct LeaveCallRequest {

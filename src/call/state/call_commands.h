@@ -26,6 +26,8 @@ struct JoinCall {
   bool has_media = false;
   // Of the recorded meeting, if this join does not continue it.
   std::optional<Absence> absence;
+  JoinCredentials credentials;
+  std::optional<StoredDialog> dialog;
 };
 
 // A session that had timed out is connected again.
@@ -122,7 +124,8 @@ struct ReportUpload {
 struct CallCommand {
   std::variant<Barrier, ClaimCall, JoinCall, ResumeSession, LeaveCall, TimeOutSession, CloseMeeting,
                CloseEndedSession, ChangeSettings, ExpireSettings, BeginRecording, EndRecording, MarkAbsence,
-               ContinueRecording, ReportMediaStart, ReportSaveFault, ReportMissingEncoder, ReportUpload>
+               ContinueRecording, ReportMediaStart, ReportSaveFault, ReportMissingEncoder, ReportUpload,
+               UpdateDialog, ClaimDialog>
       action;
   // If it is not zero, a repeat has no effect, and gets the first result.
   uint64_t id = 0;

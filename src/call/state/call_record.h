@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "call/protocol/call_settings.h"
+#include "call/protocol/dialog_messages.h"
 #include "recording/model/recording_types.h"
 
 namespace ronde {
@@ -49,10 +50,15 @@ struct SessionRecord {
   uint64_t entry_sequence = 0;
   // Set while it is reported as having left by timeout. It can resume until its token expires.
   std::optional<SessionTimeout> timeout;
+  JoinCredentials credentials;
+  std::optional<StoredDialog> dialog;  // Of a room.
+  // A room that may have been in this meeting before.
+  bool may_be_redial = false;
   Bytes unknown_fields;
 
   bool operator==(const SessionRecord&) const = default;
-  RONDE_SERIALIZE(id, number, identity, name, join_sequence, event_number, entry_sequence, timeout)
+  RONDE_SERIALIZE(id, number, identity, name, join_sequence, event_number, entry_sequence, timeout,
+                  credentials, dialog, may_be_redial)
 };
 
 // No participant of a recorded meeting is connected.
@@ -157,13 +163,18 @@ struct CallHead {
   std::vector<std::pair<ParticipantId, WallTime>> closed_sessions;
   // Unless the call is active, nothing of it is needed from this time on.
   WallTime expiry_time;
+  // A Bloom filter of the rooms that have joined the meeting.
+  uint64_t room_filter = 0;
+  // Of all joins. They stand in for those of an identity that is removed after its session has ended.
+  JoinCredentials credentials;
   Bytes unknown_fields;
 
   // An active call has a timeout pending, so it needs a controller although no edge may report it.
   bool IsActive() const { return meeting_number != 0 || end_sequence != 0 || recording; }
   bool operator==(const CallHead&) const = default;
   RONDE_SERIALIZE(controller, sequence, settings_version, meeting_number, end_sequence, presence_time,
-                  recording, stop_request_time, recent_results, expiry_time, closed_sessions)
+                  recording, stop_request_time, recent_results, expiry_time, closed_sessions, room_filter,
+                  credentials)
 };
 
 class CallRecord {

@@ -17,6 +17,7 @@ constexpr TimeDelta kMaxRequestRetryDelay = 100ms;
 constexpr int kSessionPageSize = 1000;
 // Keeps a transaction small enough for the metadata proxy to batch it.
 constexpr size_t kMaxSessionWriteCount = 48;
+constexpr size_t kMaxDialogWriteSize = 256 << 10;
 // Keeps the sequence numbers of a transaction within the limit of `GetMinSequence`.
 constexpr size_t kMaxCommandCount = 100;
 // Bounds the memory of a call while the metadata store is unavailable.
@@ -29,8 +30,8 @@ Revision GetHeadRevision(const MetadataResponse& response) {
 }  // namespace
 
 bool CallStore::Batch::IsFull() const {
-  return changes.sessions.size() >= kMaxSessionWriteCount || command_count >= kMaxCommandCount ||
-         identified_count >= kMaxRecentResultCount / 2;
+  return changes.sessions.size() >= kMaxSessionWriteCount || dialog_size >= kMaxDialogWriteSize ||
+         command_count >= kMaxCommandCount || identified_count >= kMaxRecentResultCount / 2;
 }
 
 CallStore::CallStore(const CallStoreContext& context, CallId call_id, Callbacks callbacks)
@@ -134,6 +135,8 @@ Task<Result<MetadataResponse>> CallStore::ExecuteTransaction(MetadataTransaction
 
 Task<Status> CallStore::ReadRecord() {
   MetadataTransaction transaction;
+  for (const auto& [number, request] : requests_)
+    transaction.priority = std::min(transaction.priority, request.priority);
   transaction.reads = CreateCallReads(call_id_);
   transaction.reads.push_back(
       {.key = GetSessionPrefix(call_id_), .is_prefix = true, .limit = kSessionPageSize});
@@ -179,6 +182,8 @@ Result<CommandResult> CallStore::AddCommand(Batch& batch, const CallCommand& com
   if (changes->head.sequence == working_.head.sequence) return result;
   is_working_current_ = false;
   changes->ApplyTo(working_);
+  for (const auto& [participant_id, session] : changes->sessions)
+    batch.dialog_size += session && session->dialog ? session->dialog->ciphertext.size() : 0;
   batch.changes.AppendChanges(*std::move(changes));
   batch.needs_write = true;
   ++batch.command_count;

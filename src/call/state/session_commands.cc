@@ -83,10 +83,13 @@ Status Apply(Transition& transition, const JoinCall& command) {
   }
   result.eviction =
       transition.record.settings.FindEviction({.id = participant.id, .identity = participant.identity});
+  if (!result.eviction && IsPinRemoved(transition.record.settings, command.credentials))
+    result.eviction = DepartureReason::kRemoved;
   if (result.eviction) return kOk;
   const auto is_own_session = [&](const auto& entry) { return entry.first == participant.id; };
   if (std::ranges::any_of(transition.head.closed_sessions, is_own_session))
     return Error{ErrorCode::kConflict, "the session of this join was closed before the join was answered"};
+  transition.head.credentials.AddCredentials(command.credentials);
 
   std::optional<Absence> absence = command.absence;
   if (const SessionRecord* predecessor = transition.record.FindSession(participant.identity)) {
@@ -102,12 +105,16 @@ Status Apply(Transition& transition, const JoinCall& command) {
     CloseSession(transition, *predecessor, DepartureReason::kReplaced, transition.now);
   }
   result.session_number = transition.TakeSequence();
-  const SessionRecord session{.id = participant.id,
-                              .number = result.session_number,
-                              .identity = participant.identity,
-                              .name = participant.name,
-                              .join_sequence = participant.join_sequence,
-                              .entry_sequence = result.session_number};
+  const SessionRecord session{
+      .id = participant.id,
+      .number = result.session_number,
+      .identity = participant.identity,
+      .name = participant.name,
+      .join_sequence = participant.join_sequence,
+      .entry_sequence = result.session_number,
+      .credentials = command.credentials,
+      .dialog = command.dialog,
+      .may_be_redial = command.dialog && AddRoomToMeeting(transition, participant.identity)};
   OpenSession(transition, session, /*is_resumed=*/false);
   AddRecordedEntry(transition, session, absence, command.has_media);
   return kOk;

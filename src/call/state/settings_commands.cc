@@ -4,11 +4,15 @@
 
 #include <algorithm>
 
+#include "call/protocol/pin_identity.h"
 #include "call/state/apply_command.h"
 #include "call/state/transition.h"
 
 namespace ronde {
 namespace {
+
+// A removal outlasts the settings in steps of the shortest `ttl`, so that it prolongs no later change.
+constexpr TimeDelta kRemovalExtension = 3h;
 
 // Readmissions share the capacity of the removals, and the oldest is dropped first.
 void LimitReadmissions(CallSettings& settings) {
@@ -22,7 +26,22 @@ void StoreSettings(Transition& transition, CallSettings settings) {
   transition.changes.settings = std::move(settings);
 }
 
+JoinCredentials FindCredentials(const CallRecord& record, const std::string& identity) {
+  if (const SessionRecord* session = record.FindSession(identity)) return session->credentials;
+  const JoinCredentials& all = record.head.credentials;
+  return ParsePinIdentity(identity) ? JoinCredentials{.pin_hashes = all.pin_hashes}
+                                    : JoinCredentials{all.expiry_time};
+}
+
 }  // namespace
+
+bool IsPinRemoved(const CallSettings& settings, const JoinCredentials& credentials) {
+  return std::ranges::any_of(credentials.pin_hashes, [&](uint64_t hash) {
+    return std::ranges::any_of(settings.removals, [&](const auto& entry) {
+      return entry.second.credentials.pin_hashes.contains(hash);
+    });
+  });
+}
 
 Status Apply(Transition& transition, const ChangeSettings& command) {
   const WallTime now = transition.now;
@@ -53,7 +72,9 @@ Status Apply(Transition& transition, const ChangeSettings& command) {
       settings.layout = command.layout;
       break;
     case SettingsAction::kRemove:
-      settings.removals.try_emplace(command.identity, Removal{transition.TakeSequence()});
+      settings.removals.try_emplace(
+          command.identity,
+          Removal{transition.TakeSequence(), FindCredentials(transition.record, command.identity)});
       if (session != nullptr) CloseSession(transition, *session, DepartureReason::kRemoved, now);
       break;
     case SettingsAction::kReadmit:
@@ -81,7 +102,17 @@ Status Apply(Transition& transition, const ChangeSettings& command) {
 
 Status Apply(Transition& transition, const ExpireSettings& /*command*/) {
   const std::optional<WallTime>& expiry_time = transition.record.settings.expiry_time;
-  if (expiry_time && *expiry_time <= transition.now) StoreSettings(transition, {});
+  if (!expiry_time || *expiry_time > transition.now) return kOk;
+  CallSettings settings;
+  for (const auto& [identity, removal] : transition.record.settings.removals) {
+    if (removal.credentials.expiry_time <= transition.now) continue;
+    settings.removals.emplace(identity, removal);
+    settings.expiry_time = std::min(settings.expiry_time.value_or(transition.now + kRemovalExtension),
+                                    removal.credentials.expiry_time);
+  }
+  transition.head.expiry_time =
+      std::max(transition.head.expiry_time, settings.expiry_time.value_or(transition.now));
+  StoreSettings(transition, std::move(settings));
   return kOk;
 }
 

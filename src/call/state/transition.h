@@ -34,7 +34,15 @@ Status Apply(Transition& transition, const CloseEndedSession& command);
 void CloseSession(Transition& transition, const SessionRecord& session, DepartureReason reason,
                   WallTime time);
 
+// dialog_commands.cc
+Status Apply(Transition& transition, const UpdateDialog& command);
+Status Apply(Transition& transition, const ClaimDialog& command);
+// Call before the session opens. Returns true if the room may have been in the meeting before.
+bool AddRoomToMeeting(Transition& transition, const std::string& identity);
+
 // settings_commands.cc
+// Whether a removed room has used one of the PINs of `credentials`.
+bool IsPinRemoved(const CallSettings& settings, const JoinCredentials& credentials);
 Status Apply(Transition& transition, const ChangeSettings& command);
 Status Apply(Transition& transition, const ExpireSettings& command);
 

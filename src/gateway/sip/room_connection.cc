@@ -114,6 +114,7 @@ RoomConnection::RoomConnection(const RoomContext& context, RtpChannel::Options o
 
 RoomConnection::~RoomConnection() {
   link_->handle = nullptr;
+  for (const uint16_t rtp_port : *unreleased_ports_) context_.port_pool.QuarantinePorts(rtp_port);
   loop_.PostTask([link = std::move(link_)] {
     link->connection.reset();
     link->sockets = {};
@@ -142,13 +143,14 @@ Result<uint16_t> RoomConnection::BindPorts(MediaKind kind) {
       sockets.rtp->SetSendDeadline(lease_expiry_time);
       sockets.rtcp->SetSendDeadline(lease_expiry_time);
     });
+    unreleased_ports_->push_back(pair->rtp_port);
     return rtp_ports_[kind] = pair->rtp_port;
   }
 }
 
 std::function<void()> RoomConnection::CreatePortReleaser() const {
-  return [&port_pool = context_.port_pool, ports = rtp_ports_] {
-    for (const MediaKind kind : kMediaKinds) port_pool.ReleasePorts(ports[kind]);
+  return [&port_pool = context_.port_pool, ports = unreleased_ports_] {
+    for (const uint16_t rtp_port : std::exchange(*ports, {})) port_pool.ReleasePorts(rtp_port);
   };
 }
 

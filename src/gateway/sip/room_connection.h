@@ -78,6 +78,8 @@ class RoomConnection final {
   // Tasks refer to it by pointer: the last task to the loop closes it, and its reply frees it.
   std::shared_ptr<Link> link_;
   PerMediaKind<uint16_t> rtp_ports_{};
+  // Shared with the releasers, so that a port is released once: by then another room may have it.
+  const std::shared_ptr<std::vector<uint16_t>> unreleased_ports_ = std::make_shared<std::vector<uint16_t>>();
   SipDescription remote_;
   RtpParameters parameters_;
   // Replies from an earlier RTP session are ignored.

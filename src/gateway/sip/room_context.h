@@ -7,18 +7,18 @@
 
 namespace ronde {
 
+class DialogStore;
 class EntryGate;
 class EntryScreens;
-class RoomRecordStore;
 class RtpPortPool;
 
 // What the rooms of one incarnation share. Everything in it outlives them.
 struct RoomContext : EdgeContext {
   EdgeService& edge;
-  MetadataStore& metadata_store;
   const RoomNetwork& network;
+  const KeyRing& token_key;
   SipEndpoint& endpoint;
-  RoomRecordStore& record_store;
+  DialogStore& dialog_store;
   SharedLease& lease;
   EntryGate& entry_gate;
   EntryScreens& entry_screens;

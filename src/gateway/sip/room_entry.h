@@ -29,6 +29,7 @@ class RoomEntry {
   void Start();
   void HandleKey(KeyPath path, char key);
   void HandleAudio(const Frame& packet);
+  const std::string& GetPin() const { return digits_; }
 
  private:
   void ApplyKey(char key);

@@ -33,7 +33,8 @@ void RoomHandover::ReleaseRecord() {
     return context_.membership.IsRevoked(node) || context_.membership.IsUnschedulable(node.id);
   });
   if (candidates.empty()) return Finish(false);
-  context_.messenger.Send(candidates[release_count_++ % candidates.size()].id, ReleaseRoomMessage{record_});
+  context_.messenger.Send(candidates[release_count_++ % candidates.size()].id,
+                          RoomCopyMessage{record_, /*is_released=*/true});
   release_timer_.StartAfter(kReleaseInterval);
 }
 

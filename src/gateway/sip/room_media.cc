@@ -119,8 +119,8 @@ Status RoomMedia::Negotiate(SipDescription remote, SdpRole role) {
   return kOk;
 }
 
-void RoomMedia::UpdateParticipant() {
-  if (entry_ || (record_.predates_restore && !is_started_)) return;
+void RoomMedia::UpdateParticipant(const JoinOutcome* join) {
+  if (entry_) return;
   Participant& participant = record_.admission.participant;
   participant.is_dialling = participant.session_number == 0;
   if (!participant_) {
@@ -129,6 +129,7 @@ void RoomMedia::UpdateParticipant() {
     if (const auto time = std::exchange(record_.claim_time, std::nullopt))
       participant_->HandlePreviousOwnerEnd(*time);
   }
+  if (join != nullptr) participant_->MarkAsJoined(*join);
   participant_->ApplyDescription(remote_, is_started_, presence_);
 }
 
@@ -151,8 +152,7 @@ void RoomMedia::EnterCall(const JoinOutcome& outcome) {
     participant.join_generation = ++participant.generation;
     connection_.RebaseVideoTimestamps();
   }
-  UpdateParticipant();
-  participant_->MarkAsJoined(outcome.session_number);
+  UpdateParticipant(&outcome);
 }
 
 void RoomMedia::HandleKeyframeRequest() {
@@ -302,8 +302,9 @@ void RoomMedia::UpdateRecord() {
   record_.SkipSentStreamsAhead(std::max(context_.scheduler.GetNow() - progress.poll_time, 0us));
 }
 
-void RoomMedia::MarkAsLeft(std::optional<TimeDelta> leave_age) {
+bool RoomMedia::MarkAsLeft(std::optional<TimeDelta> leave_age) {
   if (participant_) participant_->MarkAsLeft(leave_age);
+  return participant_.has_value();
 }
 
 }  // namespace ronde

@@ -16,6 +16,7 @@ class RoomMedia {
   // `EnterCall`.
   void OpenEntry(RoomEntry::Options options, std::function<void(Result<CallId>)> on_finished);
   bool IsAtEntry() const { return entry_.has_value(); }
+  const std::string& GetEnteredPin() const { return entry_->GetPin(); }
   // The join of `record.admission` is committed.
   void EnterCall(const JoinOutcome& outcome);
 
@@ -46,7 +47,8 @@ class RoomMedia {
   RoomConnection& GetConnection() { return connection_; }
   // Copies what changes with each packet into the record.
   void UpdateRecord();
-  void MarkAsLeft(std::optional<TimeDelta> leave_age);
+  // Returns false if the room has no participant on this node that could leave.
+  bool MarkAsLeft(std::optional<TimeDelta> leave_age);
 
  private:
   Status Negotiate(SipDescription remote, SdpRole role);
@@ -56,7 +58,8 @@ class RoomMedia {
   Status CompleteLocalStream(MediaKind kind, SipStream& stream);
   void KeepFormatsInUse();
   std::string WriteDescription();
-  void UpdateParticipant();
+  // `join` is set if it has just been committed.
+  void UpdateParticipant(const JoinOutcome* join = nullptr);
   void SaveParticipantState();
   // Returns a callback that runs `method` if there is a participant.
   std::function<void()> BindParticipant(void (RoomParticipant::*method)());

@@ -17,13 +17,14 @@ RoomParticipant::RoomParticipant(const RoomContext& context, const Admission& ad
                                  RoomConnection& connection, std::optional<CaptureTime> composite_time,
                                  Callbacks callbacks)
     : context_(context),
+      call_(context.edge.GetCall(admission.call_id)),
       is_resumed_(admission.participant.generation > 1),
       connection_(connection),
       callbacks_(std::move(callbacks)),
       composite_time_(composite_time),
       load_registration_(context.edge.GetOverloadControl().AddClient(ClientPriority::kJoin, admission.call_id,
                                                                      /*weight=*/1)),
-      session_(context, context.edge.GetCall(admission.call_id), admission.participant, *this,
+      session_(context, call_, admission.participant, *this,
                {[this] {
                   is_evicted_ = true;
                   callbacks_.on_superseded();
@@ -74,6 +75,15 @@ void RoomParticipant::ApplyDescription(const SipDescription& remote, bool is_sta
     keyframe_timer_.Stop();
   }
   session_.GetEgress().SetView(std::move(view));
+}
+
+// The room cannot report what it was shown in its previous call. A composite of another rung may have frozen
+// a tile earlier.
+void RoomParticipant::MarkAsJoined(const JoinOutcome& outcome) {
+  session_.MarkAsAnswered(outcome.session_number);
+  if (!outcome.may_be_redial) return;
+  const std::set<Rung>& rungs = call_.GetState().composite_rungs;
+  session_.GetEgress().SetPreviousComposite(rungs.size() == 1 ? std::optional(*rungs.begin()) : std::nullopt);
 }
 
 void RoomParticipant::HandleCallOverview(const Broadcast<CallOverview>& overview) {

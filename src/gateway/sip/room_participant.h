@@ -50,7 +50,7 @@ class RoomParticipant final : private ParticipantObserver, private MediaConnecti
   void HandleEstimateChange() { session_.GetEgress().UpdateSlots(); }
   // Without this, the room counts as disconnected once this object is destroyed.
   void MarkAsLeft(std::optional<TimeDelta> leave_age) { session_.MarkAsLeft(leave_age); }
-  void MarkAsJoined(uint64_t session_number) { session_.MarkAsAnswered(session_number); }
+  void MarkAsJoined(const JoinOutcome& outcome);
   std::optional<CaptureTime> GetCompositeTime() const { return composite_time_; }
 
  private:
@@ -72,6 +72,7 @@ class RoomParticipant final : private ParticipantObserver, private MediaConnecti
   void HandleEviction(DepartureReason reason);
 
   const RoomContext& context_;
+  EdgeCall& call_;
   const bool is_resumed_;
   RoomConnection& connection_;
   const Callbacks callbacks_;

@@ -10,9 +10,8 @@
 
 namespace ronde {
 
-// A claim skips this many terms for each restore of the metadata store, whose backup lacks later takeovers.
-// The CSeq numbers suffice for 2,147 terms.
-inline constexpr uint32_t kTermsPerRestore = 64;
+// Each term has its own range of CSeq numbers, which suffice for 2,147 terms.
+inline constexpr uint32_t kSequenceNumbersPerTerm = 1'000'000;
 
 // RFC 4028.
 struct SessionTimer {
@@ -22,14 +21,14 @@ struct SessionTimer {
   RONDE_SERIALIZE(interval, is_local_refresher)
 };
 
-// All that a standby needs to continue a room's call. RoomRecordStore stores it, and has its format version.
+// All that another node needs to continue a room's call. DialogStore has its format version.
 struct RoomRecord {
   Admission admission;
   SipDialog dialog;
   // The number of takeovers. Each term has its own ranges of CSeq numbers and participant
   // generations, so a successor exceeds its predecessor's even if its copy is not the latest.
   uint32_t term = 0;
-  Revision claim_revision = 0;  // Of the owner's claim; zero in term 0, which has none.
+  uint64_t version = 0;  // Rises with each change that is committed.
   std::vector<NodeIdentity> standbys;
 
   std::string remote_sdp;  // With the room's keys. Empty until the room has sent one.
@@ -46,8 +45,6 @@ struct RoomRecord {
   // As far as they can have got when the record was sent. Empty in a copy that is too old to tell.
   std::map<MediaKind, SentSrtpStream> sent_streams;
   uint16_t reported_video_height = 0;
-  // Only release 0.2.0 reads it, and skips SDP versions in a takeover if it is false.
-  bool is_sdp_version_current = true;
   // A former owner whose SIP address the room's firewall or NAT admits. Set from a drain until the room has
   // answered a direct request of the owner, or has sent it one.
   std::optional<NodeId> relay_node_id;
@@ -57,10 +54,9 @@ struct RoomRecord {
   std::optional<Timestamp> claim_time;
   // Not serialized. If `AdvanceTerm` has skipped versions: the one that follows this copy's.
   std::optional<uint64_t> consecutive_sdp_version;
-  // Not serialized. The room may have hung up after the backup, so it enters the call only once it answers.
-  bool predates_restore = false;
 
   ParticipantId GetId() const { return admission.participant.id; }
+  std::pair<uint32_t, uint64_t> GetOrder() const { return {term, version}; }
   // Sets the SDP version of the next owner's first offer. Unless this is the previous owner's final record,
   // the room may have seen later versions, and ignores an offer that repeats one (RFC 3264, section 8).
   void AdvanceTerm(uint32_t new_term, bool is_final_record) {
@@ -68,8 +64,7 @@ struct RoomRecord {
     constexpr uint64_t kSdpVersionsPerTerm = 1'000'000;
     const uint32_t term_count = new_term - std::exchange(term, new_term);
     if (!is_final_record)
-      consecutive_sdp_version =
-          consecutive_sdp_version.value_or(origin.version) + term_count % kTermsPerRestore;
+      consecutive_sdp_version = consecutive_sdp_version.value_or(origin.version) + term_count;
     origin.version += term_count * (is_final_record ? 1 : kSdpVersionsPerTerm);
   }
   // For a copy of unknown age. Composites follow the cluster's clock, so the room has seen no later frame.
@@ -85,35 +80,19 @@ struct RoomRecord {
     for (auto entry = sent_streams.begin(); entry != sent_streams.end();)
       entry = entry->second.SkipAhead(entry->first, duration) ? std::next(entry) : sent_streams.erase(entry);
   }
-  RONDE_SERIALIZE(admission, dialog, term, claim_revision, standbys, remote_sdp, local_sdp, origin,
-                  peer_addresses, session_timer, reported_video_status, srtp_indexes, composite_time,
-                  camera_clock, sent_streams, reported_video_height, is_sdp_version_current, relay_node_id,
-                  reported_recording_fault)
+  RONDE_SERIALIZE(admission, dialog, term, version, standbys, remote_sdp, local_sdp, origin, peer_addresses,
+                  session_timer, reported_video_status, srtp_indexes, composite_time, camera_clock,
+                  sent_streams, reported_video_height, relay_node_id, reported_recording_fault)
 };
 
-struct StoreRoomRequest {
-  static constexpr MessageType kType{"room.store", Lane::kControl};
-  using Response = std::monostate;
+// From a room's owner to a standby.
+struct RoomCopyMessage {
+  static constexpr MessageType kType{"room.copy", Lane::kControl};
 
   RoomRecord record;
-  RONDE_SERIALIZE(record)
-};
-
-// Makes the recipient a standby for a room whose owner is revoked.
-struct RestoreRoomMessage {
-  static constexpr MessageType kType{"room.restore", Lane::kControl};
-
-  NodeIdentity owner;
-  RoomRecord record;
-  RONDE_SERIALIZE(owner, record)
-};
-
-// From a draining owner that has stopped sending: the recipient claims the room at once.
-struct ReleaseRoomMessage {
-  static constexpr MessageType kType{"room.release", Lane::kControl};
-
-  RoomRecord record;
-  RONDE_SERIALIZE(record)
+  // The owner is draining and has stopped sending, so the recipient claims the room at once.
+  bool is_released = false;
+  RONDE_SERIALIZE(record, is_released)
 };
 
 // Asks a former owner of a room to send it a request. A firewall or NAT may admit only that node.
@@ -131,7 +110,8 @@ struct RoomEnded {
   static constexpr MessageType kType{"room.ended", Lane::kControl};
 
   ParticipantId participant_id{};
-  RONDE_SERIALIZE(participant_id)
+  uint32_t term = 0;
+  RONDE_SERIALIZE(participant_id, term)
 };
 
 }  // namespace ronde

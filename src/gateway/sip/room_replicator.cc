@@ -2,93 +2,62 @@
 
 #include <tuple>
 
-#include "gateway/sip/room_record_store.h"
+#include "gateway/sip/dialog_store.h"
 
 namespace ronde {
 namespace {
 
 constexpr size_t kStandbyCount = 2;
-// A shorter timeout answers a call sooner when a standby has just failed, and replaces more healthy ones.
-constexpr TimeDelta kStoreTimeout = 500ms;
-// Failures after which the search waits for the next `ReplicateRecord`, and starts again.
-constexpr size_t kMaxFailedStandbys = 8;
-
-// A successor can do without the changes of the other fields.
-Bytes SerializeDurableState(const RoomRecord& record) {
-  const Participant& participant = record.admission.participant;
-  return Serialize(std::tuple(record.remote_sdp, record.dialog.remote_target, record.dialog.next_hop,
-                              record.session_timer.interval, record.origin.version,
-                              participant.session_number, participant.is_dialling));
-}
+// After a takeover, an update waits this long, so that it follows the claims and renditions of a zone's loss.
+constexpr TimeDelta kTakeoverUpdateDelay = 2s;
 
 }  // namespace
 
-RoomReplicator::RoomReplicator(const RoomContext& context, RoomRecord& record,
-                               std::function<void()> on_stored)
-    : context_(context), record_(record), on_stored_(std::move(on_stored)) {
-  if (record.term > 0) persisted_state_ = SerializeDurableState(record);  // The standby has moved it.
+RoomReplicator::RoomReplicator(const RoomContext& context, RoomRecord& record)
+    : context_(context),
+      record_(record),
+      min_update_time_(context.scheduler.GetNow() + (record.term > 0 ? kTakeoverUpdateDelay : 0s)) {}
+
+bool RoomReplicator::UpdateVersion() {
+  Bytes state = Serialize(std::tuple(record_.remote_sdp, record_.dialog.remote_target,
+                                     record_.dialog.next_hop, record_.session_timer.interval,
+                                     record_.origin.version, context_.dialog_store.GetKeyVersion()));
+  if (state == durable_state_) return false;
+  durable_state_ = std::move(state);
+  ++record_.version;
+  return true;
 }
 
-void RoomReplicator::PersistRecord() {
-  Bytes state = SerializeDurableState(record_);
-  if (state == persisted_state_ && persisted_key_version_ == context_.record_store.GetKeyVersion()) return;
-  persisted_key_version_ = context_.record_store.GetKeyVersion();
-  persisted_state_ = std::move(state);
-  context_.record_store.StoreRecord(record_);
+StoredDialog RoomReplicator::CreateDialog() {
+  UpdateVersion();
+  return {.owner = context_.membership.GetSelf().identity,
+          .version = record_.version,
+          .ciphertext = context_.dialog_store.EncryptRecord(record_)};
 }
 
 void RoomReplicator::ReplicateRecord() {
-  std::erase_if(record_.standbys, [this](const NodeIdentity& node) {
+  needs_update_ |= UpdateVersion();
+  if (context_.scheduler.GetNow() >= min_update_time_ && std::exchange(needs_update_, false))
+    context_.dialog_store.StoreRecord(record_);
+
+  std::vector<NodeIdentity>& standbys = record_.standbys;
+  std::erase_if(standbys, [this](const NodeIdentity& node) {
     return context_.membership.IsRevoked(node) || context_.membership.IsUnschedulable(node.id) ||
            node == context_.membership.GetSelf().identity;
   });
-  if (record_.standbys.size() < kStandbyCount) failed_standbys_.clear();
-  AddStandbys();
-  for (const NodeIdentity& standby : record_.standbys) SendRecord(standby);
-}
-
-bool RoomReplicator::IsReplicated() const {
-  const size_t copy_count = std::ranges::count_if(
-      record_.standbys, [this](const NodeIdentity& node) { return confirmed_standbys_.contains(node); });
-  return copy_count >= kStandbyCount || copy_count + 1 >= context_.membership.GetSchedulableNodes().size();
-}
-
-void RoomReplicator::DeleteRecord() {
-  guard_.CancelCallbacks();
-  for (const NodeIdentity& standby : record_.standbys)
-    context_.messenger.Send(standby.id, RoomEnded{record_.GetId()});
-  if (persisted_state_) context_.record_store.DeleteRecord(record_.GetId(), /*deletes_claim=*/true);
-}
-
-void RoomReplicator::AbandonRecord() {
-  guard_.CancelCallbacks();
-  context_.record_store.DeleteRecord(record_.GetId(), /*deletes_claim=*/false);
-}
-
-std::vector<NodeIdentity> RoomReplicator::AddStandbys() {
-  std::vector<NodeIdentity> added;
-  if (record_.standbys.size() >= kStandbyCount || failed_standbys_.size() >= kMaxFailedStandbys) return added;
-  for (const NodeRecord* node : RankStandbys(context_.membership, record_.GetId())) {
-    if (failed_standbys_.contains(node->identity) || std::ranges::count(record_.standbys, node->identity) > 0)
-      continue;
-    record_.standbys.push_back(added.emplace_back(node->identity));
-    if (record_.standbys.size() == kStandbyCount) break;
+  if (standbys.size() < kStandbyCount) {
+    for (const NodeRecord* node : RankStandbys(context_.membership, record_.GetId())) {
+      if (standbys.size() < kStandbyCount && std::ranges::count(standbys, node->identity) == 0)
+        standbys.push_back(node->identity);
+    }
   }
-  return added;
+  for (const NodeIdentity& standby : standbys) context_.messenger.Send(standby.id, RoomCopyMessage{record_});
 }
 
-void RoomReplicator::SendRecord(const NodeIdentity& standby) {
-  context_.messenger.Call(standby.id, StoreRoomRequest{record_}, kStoreTimeout,
-                          guard_.Bind([this, standby](const Status& status) {
-                            if (status) {
-                              confirmed_standbys_.insert(standby);
-                              return on_stored_();
-                            }
-                            confirmed_standbys_.erase(standby);
-                            if (std::erase(record_.standbys, standby) == 0) return;
-                            failed_standbys_.insert(standby);
-                            for (const NodeIdentity& replacement : AddStandbys()) SendRecord(replacement);
-                          }));
+void RoomReplicator::DeleteRecord(bool has_left) {
+  for (const NodeIdentity& standby : record_.standbys)
+    context_.messenger.Send(standby.id, RoomEnded{record_.GetId(), record_.term});
+  if (!has_left) context_.dialog_store.DeleteDialog(record_.admission.call_id, record_.GetId(), record_.term);
 }
 
 }  // namespace ronde

@@ -1,43 +1,34 @@
 #pragma once
 
-#include <set>
-
+#include "call/protocol/dialog_messages.h"
 #include "gateway/sip/room_context.h"
 #include "gateway/sip/room_record.h"
 
 namespace ronde {
 
-// Keeps a room's record on two standby nodes, and replaces a standby that does not answer.
+// Has the lasting changes of a room's record committed, and caches the whole record on two standby nodes.
+// The cache adds what changes with each packet, and a takeover works without it.
 class RoomReplicator {
  public:
-  // Maintains `record.standbys`. `on_stored` runs after each acknowledgement.
-  RoomReplicator(const RoomContext& context, RoomRecord& record, std::function<void()> on_stored);
+  // Maintains `record.standbys` and `record.version`.
+  RoomReplicator(const RoomContext& context, RoomRecord& record);
 
-  // Call after each change of the record, and about once a second.
+  // Returns what the join commits.
+  StoredDialog CreateDialog();
+  // Call after each change of a joined room's record, and about once a second.
   void ReplicateRecord();
-  // Writes the record to the `RoomRecordStore`, unless it has not changed in a way that a takeover depends
-  // on.
-  void PersistRecord();
-  // True once two standbys have a copy, or all other nodes of a smaller cluster.
-  bool IsReplicated() const;
-  // Tells the standbys that the call has ended, and deletes the persisted record and the claim.
-  void DeleteRecord();
-  // After a handover: deletes only this incarnation's stored copy.
-  void AbandonRecord();
+  // The dialog has ended. Without `has_left`, no leave deletes it.
+  void DeleteRecord(bool has_left);
 
  private:
-  // Returns the new standbys.
-  std::vector<NodeIdentity> AddStandbys();
-  void SendRecord(const NodeIdentity& standby);
+  // Returns true if a takeover depends on a change since the last call.
+  bool UpdateVersion();
 
   const RoomContext& context_;
   RoomRecord& record_;
-  const std::function<void()> on_stored_;
-  std::set<NodeIdentity> confirmed_standbys_;
-  std::set<NodeIdentity> failed_standbys_;
-  std::optional<Bytes> persisted_state_;
-  uint32_t persisted_key_version_ = 0;
-  CallbackGuard guard_;
+  const Timestamp min_update_time_;
+  Bytes durable_state_;
+  bool needs_update_ = false;
 };
 
 }  // namespace ronde

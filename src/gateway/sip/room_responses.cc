@@ -57,6 +57,12 @@ SipMessage CreateRefusal(const SipMessage& request, const Error& error, std::str
   return response;
 }
 
+SipMessage CreateBye(SipDialog& dialog, std::string_view cause) {
+  SipMessage bye = dialog.CreateRequest("BYE");
+  bye.AddHeader("Reason", fmt::format("SIP;text={:?}", cause));
+  return bye;
+}
+
 std::optional<SipMessage> CheckSessionRequest(const SipMessage& request, std::string_view to_tag) {
   std::vector<std::string> unsupported = request.required_extensions;
   std::erase(unsupported, "timer");

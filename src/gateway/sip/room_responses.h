@@ -23,6 +23,9 @@ SipMessage CreateRefusal(const SipMessage& request, int status, std::string_view
 // Selects the status by the error's code.
 SipMessage CreateRefusal(const SipMessage& request, const Error& error, std::string_view to_tag = {});
 
+// Returns a BYE that names `cause` in a Reason header.
+SipMessage CreateBye(SipDialog& dialog, std::string_view cause);
+
 // Returns the refusal of an INVITE or UPDATE whose extensions, body type or session timer are unacceptable.
 std::optional<SipMessage> CheckSessionRequest(const SipMessage& request, std::string_view to_tag = {});
 

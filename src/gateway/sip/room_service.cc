@@ -7,6 +7,7 @@
 #include "call/protocol/pin_identity.h"
 #include "cluster/membership/cluster_clock.h"
 #include "gateway/sip/room_responses.h"
+#include "rtc/sdp/sdp_document.h"
 #include "rtc/sip/sip_credentials.h"
 
 namespace ronde {
@@ -26,10 +27,10 @@ RoomService::RoomService(EdgeService& edge, MetadataStore& metadata_store, const
     : token_key_(std::move(token_key)),
       context_{edge.GetContext(),
                edge,
-               metadata_store,
                network,
+               token_key_,
                endpoint_,
-               record_store_,
+               dialog_store_,
                lease_,
                entry_gate_,
                entry_screens_,
@@ -41,22 +42,22 @@ RoomService::RoomService(EdgeService& edge, MetadataStore& metadata_store, const
       entry_screens_(worker_pool),
       endpoint_(context_.scheduler, network.listeners, context_.counters,
                 std::bind_front(&RoomService::HandleRequest, this)),
-      record_store_(context_, token_key_),
-      port_pool_(context_.scheduler, network, record_store_, CreatePortSeed(context_, token_key_)),
+      dialog_store_(context_, token_key_),
+      port_pool_(context_.scheduler, network, metadata_store, context_.membership.GetSelf().identity,
+                 CreatePortSeed(context_, token_key_)),
       standby_(
           context_, handoff,
           [this](RoomRecord record, std::optional<NodeIdentity> relay_node, RtpPortPool::Reservation ports) {
             if (RoomSession* session = CreateSession(std::move(record)))
               session->TakeOver(relay_node, std::move(ports));
           }),
-      recovery_(context_, record_store_),
       relay_handler_(context_.messenger.RegisterRequestHandler<RelaySipRequest>(
           [this](const MessageSender&, RelaySipRequest relay, const auto& responder) {
             RelayRequest(std::move(relay), responder);
           })) {}
 
 size_t RoomService::MoveRooms() {
-  // One transaction of claims.
+  // Spreads the claims and re-INVITEs of a node with many rooms.
   constexpr size_t kMaxBatchSize = 30;
   is_draining_ = true;
   size_t started_count = 0;
@@ -172,7 +173,13 @@ std::optional<SipMessage> RoomService::AdmitInvite(const SipMessage& invite, con
         CreatePinParticipantId(participant.id, fmt::format("{} {}", GetClientKey(origin), invite.from.uri));
     participant.identity = FormatPinIdentity(participant.id);
   }
-  CreateSession(std::move(record))->AcceptInvite(invite, peer, std::move(entry));
+  JoinCredentials credentials;
+  if (!claims->identity.empty()) {
+    credentials.expiry_time = scheduler.GetWallTime() + (claims->expiry_time - GetExternalTime(scheduler));
+  } else if (!dialled_pin) {
+    credentials.pin_hashes = ComputePinHashes(SplitSdpPair(invite.request_uri.user, "*").second, token_key_);
+  }
+  CreateSession(std::move(record))->AcceptInvite(invite, peer, std::move(credentials), std::move(entry));
   return std::nullopt;
 }
 

@@ -1,8 +1,8 @@
 #pragma once
 
+#include "gateway/sip/dialog_store.h"
 #include "gateway/sip/entry_gate.h"
 #include "gateway/sip/inline_rtp_loop.h"
-#include "gateway/sip/room_recovery.h"
 #include "gateway/sip/room_session.h"
 #include "gateway/sip/room_standby.h"
 #include "gateway/sip/rtp_port_pool.h"
@@ -50,11 +50,10 @@ class RoomService {
   EntryGate entry_gate_;
   EntryScreens entry_screens_;
   SipEndpoint endpoint_;
-  RoomRecordStore record_store_;
+  DialogStore dialog_store_;
   RtpPortPool port_pool_;
   std::map<SessionKey, RoomSession> sessions_;
   RoomStandby standby_;
-  RoomRecovery recovery_;
   Registration relay_handler_;
 };
 

@@ -3,14 +3,16 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include "call/protocol/control_plane_error.h"
 #include "gateway/sip/room_responses.h"
 #include "rtc/sdp/sdp_document.h"
 #include "rtc/sip/room_headers.h"
+#include "rtc/sip/sip_credentials.h"
 
 namespace ronde {
 namespace {
 
-constexpr uint32_t kSequenceNumbersPerTerm = 1'000'000;
+constexpr TimeDelta kPortPollInterval = 10ms;
 constexpr TimeDelta kMaintenanceInterval = 1s;
 constexpr TimeDelta kAdmissionTimeout = 5s;
 // Covers the election of an etcd leader, and the failover of a controller.
@@ -75,7 +77,7 @@ RoomSession::RoomSession(const RoomContext& context, RoomRecord record, std::fun
       reinvite_timer_(context.scheduler, [this] { SendReinvite(); }),
       maintenance_timer_(context.scheduler, [this] { RunMaintenance(); }),
       end_timer_(context.scheduler, std::move(on_ended)),
-      replicator_(context, record_, [this] { ReportAdmission(); }),
+      replicator_(context, record_),
       media_(
           context, record_,
           {.on_decision = std::bind_front(&RoomSession::HandleDecision, this),
@@ -98,8 +100,9 @@ RoomSession::RoomSession(const RoomContext& context, RoomRecord record, std::fun
   maintenance_timer_.StartPeriodic(kMaintenanceInterval);
 }
 
-void RoomSession::AcceptInvite(const SipMessage& invite, const SipPeer& peer,
+void RoomSession::AcceptInvite(const SipMessage& invite, const SipPeer& peer, JoinCredentials credentials,
                                std::optional<RoomEntry::Options> entry) {
+  credentials_ = std::move(credentials);
   first_invite_ = {invite, peer};
   if (entry) media_.OpenEntry(*std::move(entry), std::bind_front(&RoomSession::FinishEntry, this));
   context_.endpoint.SendResponse(CreateSipResponse(invite, 100), peer);
@@ -108,11 +111,12 @@ void RoomSession::AcceptInvite(const SipMessage& invite, const SipPeer& peer,
 
 void RoomSession::WaitForPorts(RtpPortPool::Reservation ports) {
   port_reservation_ = std::move(ports);
-  if (port_reservation_->ready_time > start_time_) return port_timer_.StartAt(port_reservation_->ready_time);
   InitializeMedia();
 }
 
 void RoomSession::InitializeMedia() {
+  if (state_ == State::kEnded) return;
+  if (!context_.port_pool.IsReady(*port_reservation_)) return port_timer_.StartAfter(kPortPollInterval);
   port_reservation_.reset();
   if (state_ == State::kTakingOver) {
     if (const Status status = media_.Initialize(); !status) return HangUp(status.GetError().message);
@@ -125,7 +129,6 @@ void RoomSession::InitializeMedia() {
     return RefuseInvite(CreateRefusal(invite, status.GetError(), GetLocalTag()));
   SipMessage unsent_response;
   record_.session_timer = AcceptSessionTimer(invite, unsent_response);
-  ReplicateRecord();
   ReportAdmission();
 }
 
@@ -196,10 +199,12 @@ void RoomSession::RepeatStatus(Timestamp now) {
 
 void RoomSession::CommitJoin() {
   if (join_) return;
+  media_.UpdateRecord();
   const Admission& admission = record_.admission;
   join_ = context_.edge.GetCall(admission.call_id)
-              .CommitJoin(admission.participant, media_.IsSendingMedia(), kCommitTimeout,
-                          std::bind_front(&RoomSession::HandleJoinOutcome, this));
+              .CommitJoin(
+                  {admission.participant, media_.IsSendingMedia(), credentials_, replicator_.CreateDialog()},
+                  kCommitTimeout, std::bind_front(&RoomSession::HandleJoinOutcome, this));
 }
 
 void RoomSession::HandleJoinOutcome(const Result<JoinOutcome>& outcome) {
@@ -251,6 +256,7 @@ void RoomSession::Establish() {
 void RoomSession::FinishEntry(const Result<CallId>& call_id) {
   if (!call_id) return HangUp(call_id.GetError().message);
   if (state_ == State::kEnded) return;
+  credentials_.pin_hashes = ComputePinHashes(media_.GetEnteredPin(), context_.token_key);
   record_.admission.call_id = *call_id;
   record_.admission.participant.join_time = context_.scheduler.GetWallTime();
   CommitJoin();
@@ -521,9 +527,7 @@ void RoomSession::SendFastUpdate() {
 void RoomSession::ReplicateRecord() {
   if (!IsOwner()) return;
   media_.UpdateRecord();
-  if (!HasJoined()) return;
-  replicator_.ReplicateRecord();
-  replicator_.PersistRecord();
+  if (HasJoined()) replicator_.ReplicateRecord();
 }
 
 // Unlike other causes, this does not wait for the lease: a standby would end the dialog too.
@@ -538,8 +542,7 @@ void RoomSession::Evict() {
 
 void RoomSession::RunMaintenance() {
   const Timestamp now = context_.scheduler.GetNow();
-  if (state_ == State::kAdmitting && (now - start_time_ >= kAdmissionTimeout || is_superseded_))
-    return HangUp("the composite or the standbys were not ready in time");
+  if (state_ == State::kAdmitting) CheckAdmissionTimeout(now);
   if (!IsOwner() || !context_.membership.HasLease() || port_reservation_) return;
   if (state_ == State::kEstablished) media_.GetConnection().SendAudioKeepAlive();
   RelayPendingReinvite();
@@ -549,6 +552,20 @@ void RoomSession::RunMaintenance() {
   ReportAdmission();
   RepeatStatus(now);
   if (state_ != State::kAdmitting) CheckTimeouts(now);
+}
+
+void RoomSession::CheckAdmissionTimeout(Timestamp now) {
+  if (is_superseded_) return HangUp("a newer connection of this identity has joined the call");
+  // The commit has a timeout of its own.
+  if (join_ && !HasJoined()) return;
+  const bool awaits_control_plane = port_reservation_ || (!join_ && !recording_fault_ && !media_.IsAtEntry());
+  if (awaits_control_plane && now - start_time_ > kCommitTimeout) {
+    const Error error =
+        MakeControlPlaneError(port_reservation_ ? "etcd has not committed the RTP ports"
+                                                : "the call's controller has not read the call");
+    return RefuseInvite(CreateRefusal(first_invite_->first, error, GetLocalTag()));
+  }
+  if (now - start_time_ >= kAdmissionTimeout) HangUp("the composite was not ready in time");
 }
 
 void RoomSession::CheckPresence(Timestamp now) {
@@ -609,15 +626,16 @@ bool RoomSession::StartHandover() {
   return true;
 }
 
-// A standby may own the room even after a failure, so its claim and the standbys' copies stay.
 void RoomSession::FinishHandover(bool is_successful) {
   if (state_ != State::kHandingOver) return;
   // A successor uses the same relay node, and may have reached the room without this node.
   const bool may_have_moved = handover_->HasSuccessor() && SelectRelayNode();
-  if (!is_successful && !may_have_moved) SendBye("no other node took the call over: dial again");
+  if (!is_successful && !may_have_moved) {
+    SendBye("no other node took the call over: dial again");
+    replicator_.DeleteRecord(/*has_left=*/false);
+  }
   spdlog::info("room released call_id={} participant_id={} has_successor={}", record_.admission.call_id,
                ToInteger(record_.GetId()), is_successful);
-  replicator_.AbandonRecord();
   state_ = State::kEnded;
   end_timer_.StartAfter({});
 }
@@ -635,19 +653,17 @@ void RoomSession::HangUp(std::string_view cause, Departure departure) {
 }
 
 void RoomSession::SendBye(std::string_view cause) {
-  SipMessage bye = record_.dialog.CreateRequest("BYE");
-  bye.AddHeader("Reason", fmt::format("SIP;text={:?}", cause));
-  SendRequest(std::move(bye), [](const SipMessage&) {});
+  SendRequest(CreateBye(record_.dialog, cause), [](const SipMessage&) {});
 }
 
 void RoomSession::EndSession(std::string_view cause, Departure departure,
                              std::optional<TimeDelta> leave_age) {
   spdlog::info("room ended call_id={} participant_id={} cause={:?}", record_.admission.call_id,
                ToInteger(record_.GetId()), cause);
-  if (departure == Departure::kLeft) media_.MarkAsLeft(leave_age);
+  const bool has_left = departure == Departure::kLeft && media_.MarkAsLeft(leave_age);
   state_ = State::kEnded;
   join_.reset();
-  replicator_.DeleteRecord();
+  if (HasJoined()) replicator_.DeleteRecord(has_left);
   reinvite_guard_.CancelCallbacks();
   guard_.CancelCallbacks();
   end_timer_.StartAfter({});

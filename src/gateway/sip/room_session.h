@@ -16,9 +16,10 @@ class RoomSession {
   RoomSession(const RoomContext& context, RoomRecord record, std::function<void()> on_ended);
 
   // Call one of the two, once. Requests go through `relay_node` until the room has this node's addresses.
-  // With `entry`, the record has no call yet: the INVITE is answered at once, and the dialog is replicated
-  // only once the caller has entered a PIN.
-  void AcceptInvite(const SipMessage& invite, const SipPeer& peer, std::optional<RoomEntry::Options> entry);
+  // With `entry`, the record has no call yet: the INVITE is answered at once, and the join is committed
+  // once the caller has entered a PIN.
+  void AcceptInvite(const SipMessage& invite, const SipPeer& peer, JoinCredentials credentials,
+                    std::optional<RoomEntry::Options> entry);
   void TakeOver(std::optional<NodeIdentity> relay_node, RtpPortPool::Reservation ports);
 
   // For a request that carries the dialog's tags.
@@ -34,7 +35,7 @@ class RoomSession {
   void HangUp(std::string_view cause);
 
  private:
-  //   AcceptInvite --> kAdmitting --composite runs, standbys have the record: 200--> kAnswered --ACK--+
+  //   AcceptInvite --> kAdmitting --composite runs, the join is committed: 200-----> kAnswered --ACK--+
   //   TakeOver ------> kTakingOver --re-INVITE with this node's addresses: 200--> kEstablished <------+
   //   kEstablished --StartHandover--> kHandingOver;   any state --> kEnded
   enum class State : uint8_t { kAdmitting, kAnswered, kTakingOver, kEstablished, kHandingOver, kEnded };
@@ -91,6 +92,7 @@ class RoomSession {
   void ReplicateRecord();
   void Evict();
   void RunMaintenance();
+  void CheckAdmissionTimeout(Timestamp now);
   void CheckPresence(Timestamp now);
   void CheckTimeouts(Timestamp now);
   bool IsSilent(Timestamp now);
@@ -111,6 +113,7 @@ class RoomSession {
   std::optional<std::pair<SipMessage, SipPeer>> first_invite_;  // Present in kAdmitting.
   std::optional<NodeIdentity> relay_node_;                      // Only in kTakingOver.
   std::optional<RtpPortPool::Reservation> port_reservation_;    // Until `InitializeMedia`.
+  JoinCredentials credentials_;
   std::optional<PendingAck> pending_ack_;
   bool is_reinvite_pending_ = false;
   bool is_reinvite_relayed_ = false;

@@ -2,21 +2,29 @@
 
 #include <map>
 
+#include "base/io/backoff.h"
+#include "call/protocol/dialog_messages.h"
 #include "gateway/sip/room_context.h"
 #include "gateway/sip/room_record.h"
 #include "gateway/sip/rtp_port_pool.h"
 
 namespace ronde {
 
-// The copies of a node's previous incarnation. A restore of the metadata store revokes all holders at once.
-struct RoomHandoff {
-  std::vector<RestoreRoomMessage> rooms;
+// What an owner has last sent to a standby.
+struct RoomCopy {
+  RoomRecord record;
+  NodeIdentity owner;
+  Timestamp receive_time;
 };
 
-// Holds the records of other nodes' rooms. When an owner is revoked, each of its standbys in turn tries a
-// compare-and-swap of the room's claim, for many rooms at once. The winner takes over. The others keep their
-// copy and treat the winner as the owner, so the room survives the winner's failure too. A standby claims
-// only the rooms for which it has reserved ports.
+// The copies of a node's previous incarnation.
+struct RoomHandoff {
+  std::vector<RoomCopy> copies;
+};
+
+// Takes over the rooms of other nodes. Each takeover is a ClaimDialog command, and continues the dialog that
+// its outcome returns. A node claims a room once it has reserved ports, if the call's controller asks it to,
+// or without waiting for that if it has a copy whose owner is revoked or has released the room.
 class RoomStandby {
  public:
   // `relay_node` is the owner that has released the room, if one has.
@@ -26,53 +34,51 @@ class RoomStandby {
   RoomStandby(const RoomContext& context, RoomHandoff& handoff, TakeOverCallback take_over);
   ~RoomStandby();
 
-  size_t GetRecordCount() const { return replicas_.size(); }
+  size_t GetRecordCount() const { return rooms_.size(); }
 
  private:
-  struct Replica {
-    RoomRecord record;
-    NodeIdentity owner;
-    Timestamp receive_time;
-    // The local time to which `record.composite_time` corresponds.
-    Timestamp composite_update_time;
-    bool is_claiming = false;
-    std::optional<RtpPortPool::Reservation> port_reservation;  // Only while `is_claiming`.
-    std::optional<Timestamp> orphan_time;                      // When `owner` was found revoked.
-    std::optional<NodeIdentity> releasing_owner;
-    Timestamp next_forward_time;
-    size_t forward_count = 0;
+  // It is repeated until its outcome is known, because it may have made this node the owner.
+  struct Claim {
+    uint64_t id = 0;
+    Timestamp start_time;
+    RtpPortPool::Reservation ports;
+    Backoff backoff;
+    NodeIdentity controller;
+    uint32_t attempt_count = 0;
   };
-  struct ClaimBatch {
-    std::map<ParticipantId, Revision> revisions;  // Expected of the claims.
-    std::vector<MetadataWrite> writes;
+  struct Room {
+    CallId call_id;
+    // The latest that this node knows of.
+    NodeIdentity owner;
+    uint32_t term = 0;
+    bool is_released = false;
+    std::optional<Timestamp> orphan_time;  // When `owner` was found revoked.
+    std::optional<RoomCopy> copy;
+    std::optional<Claim> claim;
   };
 
-  Status StoreRecord(const NodeIdentity& owner, RoomRecord record);
-  void HandleRelease(const NodeIdentity& owner, RoomRecord record);
-  void RestoreRecord(RestoreRoomMessage message);
-  // Returns by how much the cluster generation has risen since `node` registered.
-  uint32_t CountRestoresSince(const NodeIdentity& node) const;
-  bool IsClaimDue(Replica& replica);
-  void AdvanceCompositeTime(Replica& replica) const;
-  // Leaves a room for which this node has no ports to others. Returns false if none is expected to claim it.
-  bool ForwardRecord(Replica& replica);
-  void ClaimOrphanedRooms();
-  void SendClaims(ClaimBatch batch);
-  // `response` is the claim's key after the transaction, or null if that failed.
-  void HandleClaimResult(ParticipantId participant_id, Revision expected_revision,
-                         const std::vector<MetadataEntry>* response);
+  // Returns null if the room has a later term.
+  Room* UpdateRoom(const CallId& call_id, ParticipantId participant_id, const NodeIdentity& owner,
+                   uint32_t term);
+  void StoreCopy(RoomCopy copy, bool is_released);
+  void HandleOrphan(const OrphanedDialogMessage& message);
+  bool IsClaimDue(Room& room);
+  void ClaimDueRooms();
+  // Returns false if the room should be left to a node that has ports.
+  bool StartClaim(ParticipantId participant_id, Room& room, bool needs_ports);
+  void SendClaim(ParticipantId participant_id, Room& room);
+  void HandleOutcome(ParticipantId participant_id, Room& room, const ClaimOutcome& outcome);
+  // Returns the later of the copy and the committed record, in the term of `dialog`.
+  Result<RoomRecord> CreateRecord(ParticipantId participant_id, Room& room, const StoredDialog& dialog) const;
+  void SendBye(RoomRecord& record) const;
 
   const RoomContext& context_;
   RoomHandoff& handoff_;
   const TakeOverCallback take_over_;
-  std::map<ParticipantId, Replica> replicas_;
+  std::map<ParticipantId, Room> rooms_;
   Timer claim_timer_;
   Timer expiry_timer_;
-  Registration store_handler_;
-  Registration restore_handler_;
-  Registration release_handler_;
-  Registration end_handler_;
-  Registration membership_observer_;
+  std::vector<Registration> registrations_;
   CallbackGuard guard_;
 };
 

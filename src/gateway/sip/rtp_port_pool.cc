@@ -2,12 +2,13 @@
 
 #include <fmt/format.h>
 
-#include "gateway/sip/room_record_store.h"
+#include "call/protocol/control_plane_error.h"
 
 namespace ronde {
 namespace {
 
-// With nine tenths of the ports in use, all attempts fail for one call in 38,000.
+// Bounds the system calls if other processes use the range. With nine tenths of the ports in their use, all
+// attempts fail for one call in 38,000.
 constexpr int kMaxBindAttempts = 100;
 // Exceeds the interval of Opus packets during silence. Only calls in a burst wait for it.
 constexpr TimeDelta kMinObservationTime = 450ms;
@@ -15,68 +16,57 @@ constexpr int kMaxIdlePairCount = 16;
 // Several nodes of one machine may share the range.
 constexpr int kRangePairsPerIdlePair = 64;
 constexpr size_t kMaxForeignSsrcCount = 16;
-// Bounds the stored list at about 4 kB. Beyond it, the oldest port is forgotten.
-constexpr size_t kMaxAnnouncedPortCount = 2048;
 
 }  // namespace
 
-RtpPortPool::RtpPortPool(Scheduler& scheduler, const RoomNetwork& network, RoomRecordStore& record_store,
-                         uint64_t random_seed)
+RtpPortPool::RtpPortPool(Scheduler& scheduler, const RoomNetwork& network, MetadataStore& metadata_store,
+                         NodeIdentity self, uint64_t random_seed)
     : scheduler_(scheduler),
       network_(network),
-      record_store_(record_store),
       first_range_pair_((network.rtp_ports.first + 1) / 2),
       range_pair_count_((network.rtp_ports.last + 1) / 2 - first_range_pair_),
       idle_pair_count_(std::min(kMaxIdlePairCount, range_pair_count_ / kRangePairsPerIdlePair)),
-      random_engine_(random_seed) {
-  static_cast<void>(FillPool(idle_pair_count_));
-  record_store.ReadAnnouncedPorts(std::bind_front(&RtpPortPool::AddStoredPorts, this));
-}
-
-void RtpPortPool::AddStoredPorts(const std::vector<uint16_t>& stored_ports) {
-  has_stored_ports_ = true;
-  const std::vector<uint16_t> recent_ports = std::exchange(announced_ports_, stored_ports);
-  std::erase_if(announced_ports_, [&](uint16_t port) {
-    return port < network_.rtp_ports.first || port >= network_.rtp_ports.last ||
-           std::ranges::count(recent_ports, port) > 0;
-  });
-  announced_ports_.insert(announced_ports_.end(), recent_ports.begin(), recent_ports.end());
-  if (!recent_ports.empty()) StoreAnnouncedPorts();
-  const size_t pair_count = pairs_.size();
-  pairs_.remove_if(
-      [&](const ObservedPair& pair) { return std::ranges::count(stored_ports, pair.rtp_port) > 0; });
-  static_cast<void>(FillPool(pair_count));
-}
-
-void RtpPortPool::StoreAnnouncedPorts() {
-  if (announced_ports_.size() > kMaxAnnouncedPortCount)
-    announced_ports_.erase(announced_ports_.begin(), announced_ports_.end() - kMaxAnnouncedPortCount);
-  if (has_stored_ports_) record_store_.StoreAnnouncedPorts(announced_ports_);
-}
-
-void RtpPortPool::ReleasePorts(uint16_t rtp_port) {
-  if (std::erase(announced_ports_, rtp_port) > 0) StoreAnnouncedPorts();
-}
+      random_engine_(random_seed),
+      announced_ports_(scheduler, metadata_store, self,
+                       [this] { std::ignore = FillPool(idle_pair_count_); }) {}
 
 RtpPortPool::Reservation RtpPortPool::ReservePorts() {
   reserved_pair_count_ += kMediaKinds.size();
-  const bool has_ports = FillPool(reserved_pair_count_).IsOk();
-  Reservation reservation{scheduler_.GetNow(),
-                          Registration([this] { reserved_pair_count_ -= kMediaKinds.size(); }), has_ports};
-  if (!pairs_.empty()) {
-    const auto last_index = static_cast<ptrdiff_t>(std::min(reserved_pair_count_, pairs_.size()) - 1);
-    reservation.ready_time = std::next(pairs_.begin(), last_index)->bind_time + kMinObservationTime;
-  }
+  Reservation reservation{Registration([this] { reserved_pair_count_ -= kMediaKinds.size(); })};
+  AssignPairs(reservation);
   return reservation;
+}
+
+void RtpPortPool::AssignPairs(Reservation& reservation) {
+  if (!announced_ports_.IsLoaded()) return;
+  reservation.has_ports = FillPool(reserved_pair_count_).IsOk();
+  reservation.ready_time = Timestamp::min();
+  if (pairs_.empty()) return;
+  const auto last_index = static_cast<ptrdiff_t>(std::min(reserved_pair_count_, pairs_.size()) - 1);
+  const ObservedPair& pair = *std::next(pairs_.begin(), last_index);
+  reservation.ready_time = pair.bind_time + kMinObservationTime;
+  reservation.change_number = pair.change_number;
+}
+
+bool RtpPortPool::IsReady(Reservation& reservation) {
+  if (!reservation.ready_time) AssignPairs(reservation);
+  if (!reservation.ready_time || scheduler_.GetNow() < *reservation.ready_time) return false;
+  // Another call may have taken the reserved pairs.
+  if (pairs_.size() >= kMediaKinds.size())
+    reservation.change_number = std::max(reservation.change_number, std::next(pairs_.begin())->change_number);
+  if (announced_ports_.IsCommitted(reservation.change_number)) return true;
+  announced_ports_.ExpediteCommit();
+  return false;
 }
 
 Result<RtpPortPool::PortPair> RtpPortPool::TakePorts() {
   if (const Status status = FillPool(idle_pair_count_ + 1); pairs_.empty()) return status.GetError();
+  if (!announced_ports_.IsCommitted(pairs_.front().change_number)) {
+    announced_ports_.ExpediteCommit();
+    return MakeControlPlaneError("etcd has not committed an RTP port");
+  }
   PortPair pair{pairs_.front().rtp_port, std::move(pairs_.front().foreign_ssrcs)};
   pairs_.pop_front();
-  std::erase(announced_ports_, pair.rtp_port);
-  announced_ports_.push_back(pair.rtp_port);
-  StoreAnnouncedPorts();
   return pair;
 }
 
@@ -84,25 +74,38 @@ Result<RtpPortPool::PortPair> RtpPortPool::TakePorts() {
 Status RtpPortPool::FillPool(size_t pair_count) {
   Status status = kOk;
   for (int failure_count = 0; pairs_.size() < pair_count && failure_count < kMaxBindAttempts;) {
-    const auto port = static_cast<uint16_t>(2 * (first_range_pair_ + random_engine_() % range_pair_count_));
-    const bool is_announced = std::ranges::count(announced_ports_, port) > 0;
-    if (!is_announced) status = BindPair(port);
-    if (is_announced || !status) ++failure_count;
+    const std::optional<uint16_t> port = SelectUnannouncedPort();
+    if (!port) break;
+    status = BindPair(*port);
+    if (!status) ++failure_count;
   }
-  for (size_t index = 0; pairs_.size() < pair_count && index < announced_ports_.size(); ++index)
-    status = BindPair(announced_ports_[index]);
   if (pairs_.size() >= pair_count) return kOk;
-  return Error{ErrorCode::kUnavailable,
-               fmt::format("no free RTP port from {} to {}: {}", network_.rtp_ports.first,
-                           network_.rtp_ports.last, status ? "all are in use" : status.GetError().message)};
+  return Error{
+      ErrorCode::kUnavailable,
+      fmt::format("no free RTP port from {} to {}: {}", network_.rtp_ports.first, network_.rtp_ports.last,
+                  status ? "all are in use, or their rooms have not confirmed the end of their calls"
+                         : status.GetError().message)};
+}
+
+std::optional<uint16_t> RtpPortPool::SelectUnannouncedPort() {
+  if (!announced_ports_.IsLoaded()) return std::nullopt;
+  const auto first_index = static_cast<int>(random_engine_() % range_pair_count_);
+  for (int offset = 0; offset < range_pair_count_; ++offset) {
+    const auto port =
+        static_cast<uint16_t>(2 * (first_range_pair_ + (first_index + offset) % range_pair_count_));
+    if (!announced_ports_.Contains(port)) return port;
+  }
+  return std::nullopt;
 }
 
 Status RtpPortPool::BindPair(uint16_t rtp_port) {
   Result<std::unique_ptr<DatagramSocket>> rtp = network_.bind_rtp_port(rtp_port);
   Result<std::unique_ptr<DatagramSocket>> rtcp = rtp ? network_.bind_rtp_port(rtp_port + 1) : rtp.GetError();
   if (!rtcp) return rtcp.GetError();
-  ObservedPair& pair =
-      pairs_.emplace_back(ObservedPair{{rtp_port}, scheduler_.GetNow(), {*std::move(rtp), *std::move(rtcp)}});
+  ObservedPair& pair = pairs_.emplace_back(ObservedPair{{rtp_port},
+                                                        scheduler_.GetNow(),
+                                                        announced_ports_.AddPort(rtp_port),
+                                                        {*std::move(rtp), *std::move(rtcp)}});
   const auto add_ssrc = [&pair](const SocketAddress&, MutableByteView datagram, Timestamp) {
     const std::optional<uint32_t> ssrc = ReadSenderSsrc(datagram);
     if (ssrc && pair.foreign_ssrcs.size() < kMaxForeignSsrcCount) pair.foreign_ssrcs.insert(*ssrc);

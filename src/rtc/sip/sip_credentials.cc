@@ -129,6 +129,15 @@ std::string CreateSipPin(const CallId& call_id, WallTime expiry_time, std::strin
   return DerivePin(call_id, std::clamp<int64_t>(GetPinDay(expiry_time), 0, kMaxPinDay), token_key);
 }
 
+std::set<uint64_t> ComputePinHashes(std::string_view pin, const KeyRing& token_key) {
+  std::set<uint64_t> hashes;
+  token_key.VerifyWithAnyKey([&](std::string_view key) {
+    hashes.insert(LoadBigEndian<uint64_t>(ComputeMac(key, fmt::format("pin hash {}", pin)).data()));
+    return false;
+  });
+  return hashes;
+}
+
 std::string CreateDigestChallenge(const SipMessage& invite, const SocketAddress& source,
                                   std::string_view token_key, WallTime now) {
   return fmt::format(R"(Digest realm="{}", nonce="{}", algorithm=MD5, qop="auth"{})", kRealm,

@@ -2,6 +2,8 @@
 
 // Digest credentials and PINs. Both derive from the token key, so every node verifies them without state.
 
+#include <set>
+
 #include "base/auth/tokens.h"
 #include "rtc/sip/sip_message.h"
 
@@ -24,6 +26,9 @@ Result<SipCredentials> CreateSipCredentials(const JoinClaims& claims, std::strin
 
 // Returns 16 digits, which are valid until the end of the UTC day of `expiry_time`.
 std::string CreateSipPin(const CallId& call_id, WallTime expiry_time, std::string_view token_key);
+
+// Returns one hash for each key, so that two uses of `pin` share a hash during a rotation too.
+std::set<uint64_t> ComputePinHashes(std::string_view pin, const KeyRing& token_key);
 
 // Returns the value of a WWW-Authenticate header. The nonce is valid for one Call-ID and IP address.
 std::string CreateDigestChallenge(const SipMessage& invite, const SocketAddress& source,
