@@ -20,8 +20,11 @@ BYE, by a 200 to a BYE, or by accepting a drain's re-INVITE. The list is in etcd
 `SipIsolationTest.PortOfARoomThatMissedItsByeIsNotReused` and `PortOfARoomThatMissedItsTakeoverIsNotReusedAfterRestarts` failed without it. It costs one read per start and up to 4 kB per batch.
 A batch of its own at first delayed the room's record by 100 ms, which `room_dials_again_after_cluster_restart.toml` caught.
 
-**What remains.** Observation alone protects a port if the range has no other, after 2,048 later unconfirmed ends, or if the node crashed before etcd had the list.
-`SipIsolationTest.PortThatWasAnnouncedWithoutEtcdIsNotReusedAfterACrash` is expected to fail.
+**Commit before use.** That list was written after the answer, and a node without an unused port took one from it. Now a pair enters the list when the pool binds it, and is
+announced only after the commit. The commit overlaps the 450 ms of observation, so neither a call nor a takeover waits for it. A commit at the time of use would have added a write to each takeover.
+A node without an unlisted pair refuses the call. So entries must expire, or each crash would cost ports for ever: they do after 24 hours, and observation alone then protects the port.
+A crash also sets the up to 16 idle pairs aside, because nobody knows whether they were announced. `PortThatWasAnnouncedWithoutEtcdIsNotReusedAfterACrash` and
+`NodeWhosePortsAreAllQuarantinedRefusesRoomsForADay` cover both triggers.
 
 **A wrong turn.** The pool first drew from the scheduler's random numbers, which changed the history of every simulated workload, also of those without rooms. It now has its own sequence.
 Under the changed history, `OverloadTest.ThreeTimesTheCpuLeavesAdmittedCallsServed` saw a refusal after 1,040 ms (limit 1,000). That has nothing to do with rooms, and is not traced.

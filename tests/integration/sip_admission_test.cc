@@ -38,7 +38,7 @@ class SipAdmissionTest : public ApiTest {
     return room.SendRequest(invite).status;
   }
 
-  // The CANCEL arrives after the controller has the room in its roster, and before the standbys have replied.
+  // The CANCEL arrives after the controller has the room in its roster, and before its composite runs.
   int DialAndCancel(int node_index, const CallId& call_id) {
     simulation::SimulatedNetwork& network = world_.GetNetwork();
     const auto set_input_conditions = [&](const simulation::LinkConditions& conditions) {
@@ -154,24 +154,20 @@ TEST_F(SipAdmissionTest, MutesOfOthersCostNoSpeechOfAPhone) {
   EXPECT_GE(listener.CountAudiblePackets(), 29);
 }
 
-TEST_F(SipAdmissionTest, RestoredRecordOfARoomThatHasHungUpIsNoStay) {
+TEST_F(SipAdmissionTest, RoomWhoseLeaveIsLostWithItsNodeJoinsAndLeavesOnce) {
   Join("alice", 0);
   const int node_index = FindController() == 1 ? 2 : 1;
   ScriptedRoom& room = AddRoom(kPhoneSdp);
   ASSERT_EQ(DialAsBoardroom(room, node_index, "call"), 200);
   world_.RunFor(2s);
-  world_.GetMetadataService().SetAvailable(false);
+  for (int index = 0; index < kNodeCount; ++index)
+    world_.GetNetwork().SetBlocked(cluster_.GetNodeHost(node_index), cluster_.GetNodeHost(index), true);
   ASSERT_EQ(room.SendRequest(room.CreateRequest("BYE")).status, 200);
   room.reinvite_status = 481;
-  world_.RunFor(2s);
   cluster_.KillNode(node_index);
-  world_.RunFor(5s);
-  world_.GetMetadataService().SetAvailable(true);
-  ASSERT_TRUE(world_.RunUntil([&] { return room.CountRequests("INVITE") > 0; }, 20s));
-  world_.RunFor(25s);
-  EXPECT_EQ(std::ranges::count_if(
-                events_, [](const json::value& event) { return event.at("type") == "participant.joined"; }),
-            2);
+  ASSERT_TRUE(world_.RunUntil([&] { return room.CountRequests("INVITE") > 0; }, 3s));
+  EXPECT_THAT(ListEvents("call"),
+              ElementsAre("call.started", "participant.joined", "participant.joined", "participant.left"));
 }
 
 TEST_F(SipAdmissionTest, RemovalAppliesOnANodeWhoseOnlyParticipantIsAReplacedRoom) {
@@ -234,7 +230,7 @@ TEST_F(SipAdmissionTest, RemovalWaitsForANodeThatHasMissedTheRefusalOfItsOnlyRoo
   }
 }
 
-TEST_F(SipAdmissionTest, RestoredRecordOfARoomThatHasHungUpKeepsARecordingArmed) {
+TEST_F(SipAdmissionTest, RoomThatHasHungUpOnANodeWithoutEtcdKeepsARecordingArmed) {
   ScriptedParticipant& probe = Join("probe", 0);
   const int node_index = FindController() == 1 ? 2 : 1;
   probe.SendMessage(R"({"type": "leave"})");
@@ -248,8 +244,8 @@ TEST_F(SipAdmissionTest, RestoredRecordOfARoomThatHasHungUpKeepsARecordingArmed)
   RequestJson("POST", "/v1/recordings", R"({"call_id": "call"})");
   ASSERT_EQ(room.CountRequests("INVITE"), 0);
   cluster_.KillNode(node_index);
-  ASSERT_TRUE(world_.RunUntil([&] { return room.CountRequests("INVITE") > 0; }, 20s));
   world_.RunFor(140s);
+  EXPECT_EQ(room.CountRequests("INVITE"), 0);
   const ScriptedParticipant& alice = Join("alice", 0);
   world_.RunFor(1s);
   EXPECT_TRUE(alice.FindLastMessage("call").at("recording").as_bool());

@@ -397,6 +397,7 @@ TEST_F(SipRoomTest, ContinuesWhenAllNodesAreLostRightAfterTheAnswer) {
 // One of the subsets has both standbys and the call's controller.
 TEST_F(SipRoomTest, ContinuesWhenItsNodeAndAnyThreeOthersCrash) {
   ScriptedRoom& room = DialRoom();
+  uint64_t restored_count = 0;
   for (int offset = 1, owner = 0; offset <= 8; ++offset, owner = GetOwner(room)) {
     const int survivor = (owner + 1 + offset % 4) % 5;
     for (int index = 0; index < 5; ++index) {
@@ -407,8 +408,9 @@ TEST_F(SipRoomTest, ContinuesWhenItsNodeAndAnyThreeOthersCrash) {
     ASSERT_TRUE(WaitForOwnTile(room)) << "offset=" << offset;
     world_.RunFor(3s);
     ASSERT_EQ(room.CountRequests("INVITE"), offset);
+    restored_count += SumCounter("sip_restored_records");
   }
-  EXPECT_GT(SumCounter("sip_restored_records"), 0);
+  EXPECT_GT(restored_count, 0);
 }
 
 TEST_F(SipRoomTest, CommitsAnOfferThatItAcceptedWithoutEtcd) {
@@ -427,10 +429,10 @@ TEST_F(SipRoomTest, RefusesAnInviteWithoutEtcdAndKeepsRunningCalls) {
   for (const CallId call_id : {"call", "other"}) {
     for (const std::string& sdp :
          {CreateSdp(), std::string("v=0\nc=IN IP4 {ip}\nm=audio {audio} RTP/AVP 0\n")}) {
-      const SipMessage response = AddRoom(sdp).Dial(1, call_id);
-      EXPECT_EQ(response.status, 503);
-      EXPECT_EQ(response.FindHeader("Retry-After"), "1");
-      EXPECT_THAT(std::string(response.FindHeader("Warning")), HasSubstr("control_plane_unavailable"));
+      const Timestamp dial_time = world_.GetNow();
+      EXPECT_THAT(DialForRefusal(world_, AddRoom(sdp), 1, call_id),
+                  AllOf(HasSubstr("Retry-After: 1\r\n"), HasSubstr("control_plane_unavailable")));
+      EXPECT_LT(world_.GetNow() - dial_time, 2s);
     }
   }
   EXPECT_TRUE(WaitForOwnTile(running_room));

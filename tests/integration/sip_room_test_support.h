@@ -39,6 +39,19 @@ class FilteredSocket : public DatagramSocket {
   const Filter filter_;
 };
 
+// Dials, and returns the text of the 503 response, which has headers that a parsed message lacks.
+inline std::string DialForRefusal(simulation::SimulatedWorld& world, ScriptedRoom& room, int node_index,
+                                  const CallId& call_id) {
+  std::string text;
+  world.GetNetwork().SetDatagramFilter([&](const SocketAddress&, const SocketAddress&, ByteView datagram) {
+    if (AsText(datagram).starts_with("SIP/2.0 503")) text = AsText(datagram);
+    return true;
+  });
+  EXPECT_EQ(room.Dial(node_index, call_id).status, 503);
+  world.GetNetwork().SetDatagramFilter({});
+  return text;
+}
+
 inline constexpr std::string_view kMode1 =
     "a=fmtp:97 profile-level-id=42e01f;packetization-mode=1\na=rtcp-fb:* nack pli\n";
 

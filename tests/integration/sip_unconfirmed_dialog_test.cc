@@ -12,7 +12,7 @@ class SipUnconfirmedDialogTest : public ApiTest, public testing::WithParamInterf
  protected:
   void KillNodeBeforeAck() {
     const int node_index = api_node_index_ = FindController() == 1 ? 2 : 1;
-    // Connects the node to its peers, so that a paused standby later receives the record.
+    // Connects the node to its peers, so that a paused controller later receives the join.
     RequestJson("GET", "/v1/calls");
     const SipCredentials credentials = *CreateSipCredentials(
         {.call_id = "call", .identity = "boardroom", .expiry_time = room_.host.GetWallTime() + 1h},
@@ -25,17 +25,17 @@ class SipUnconfirmedDialogTest : public ApiTest, public testing::WithParamInterf
     invite.vias = {room_.endpoint.GetTransport().FormatVia(SipProtocol::kUdp, "z9hG4bKunconfirmed")};
     // Without a transaction of the endpoint, no ACK follows.
     room_.sip_socket->SendDatagram(room_.dialog.next_hop.address, AsBytes(invite.ToString()));
-    // The answer waits for the standbys.
+    // The answer waits for the controller's commit.
     const bool is_answered = GetParam();
-    const auto set_standbys_paused = [&](bool is_paused) {
+    const auto set_peers_paused = [&](bool is_paused) {
       for (int index = 0; index < kNodeCount; ++index) {
         if (index != node_index && !is_answered) cluster_.SetNodePaused(index, is_paused);
       }
     };
-    set_standbys_paused(true);
+    set_peers_paused(true);
     world_.RunFor(100ms);
     cluster_.SetNodePaused(node_index, true);
-    set_standbys_paused(false);
+    set_peers_paused(false);
     world_.RunFor(10ms);
     auto counters = cluster_.GetNodeCounters(node_index).GetValues();
     ASSERT_EQ(counters["sip_calls_answered"], is_answered ? 1 : 0);
@@ -53,12 +53,14 @@ class SipUnconfirmedDialogTest : public ApiTest, public testing::WithParamInterf
   ScriptedRoom room_{world_, cluster_, "v=0\nc=IN IP4 {ip}\nm=audio {audio} RTP/AVP 0\n"};
 };
 
-TEST_P(SipUnconfirmedDialogTest, RefusedTakeoverReplacesNobodyAndCausesNoEvent) {
+TEST_P(SipUnconfirmedDialogTest, RefusedTakeoverEndsTheCommittedSession) {
   room_.reinvite_status = 481;
   ASSERT_NO_FATAL_FAILURE(KillNodeBeforeAck());
-  EXPECT_TRUE(established_.IsInCall());
-  EXPECT_EQ(CountEvents("participant.joined"), 1);
-  EXPECT_EQ(CountEvents("participant.left"), 0);
+  EXPECT_FALSE(established_.IsInCall());
+  EXPECT_EQ(room_.CountRequests("INVITE"), 1);
+  EXPECT_EQ(CountEvents("participant.joined"), 2);
+  EXPECT_EQ(CountEvents("participant.left"), 2);
+  EXPECT_EQ(CountEvents("call.ended"), 1);
 }
 
 TEST_P(SipUnconfirmedDialogTest, RoomJoinsByAcceptingTheTakeover) {

@@ -124,7 +124,8 @@ void RoomMedia::UpdateParticipant(const JoinOutcome* join) {
   Participant& participant = record_.admission.participant;
   participant.is_dialling = participant.session_number == 0;
   if (!participant_) {
-    if (participant.is_dialling) participant.join_generation = participant.generation;
+    // An answer in the ACK starts another generation after the join.
+    if (record_.term == 0 && !is_started_) participant.join_generation = participant.generation;
     participant_.emplace(context_, record_.admission, connection_, record_.composite_time, callbacks_);
     if (const auto time = std::exchange(record_.claim_time, std::nullopt))
       participant_->HandlePreviousOwnerEnd(*time);

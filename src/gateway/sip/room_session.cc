@@ -15,8 +15,10 @@ namespace {
 constexpr TimeDelta kPortPollInterval = 10ms;
 constexpr TimeDelta kMaintenanceInterval = 1s;
 constexpr TimeDelta kAdmissionTimeout = 5s;
-// Covers the election of an etcd leader, and the failover of a controller.
-constexpr TimeDelta kCommitTimeout = 2s;
+// From an INVITE or a PIN entry. Covers the election of an etcd leader, and the failover of a controller.
+constexpr TimeDelta kCommitTimeout = 1800ms;
+// For a join that had to wait for its composite.
+constexpr TimeDelta kMinCommitTimeout = 1s;
 // After this long without a packet or a refresh, a re-INVITE tests whether the room still exists.
 constexpr TimeDelta kSilenceTimeout = 30s;
 // A room that sends no media still sends RTCP every 5 s, on average (RFC 3550, section 6.2).
@@ -106,6 +108,9 @@ void RoomSession::AcceptInvite(const SipMessage& invite, const SipPeer& peer, Jo
   first_invite_ = {invite, peer};
   if (entry) media_.OpenEntry(*std::move(entry), std::bind_front(&RoomSession::FinishEntry, this));
   context_.endpoint.SendResponse(CreateSipResponse(invite, 100), peer);
+  context_.scheduler.ScheduleTask(start_time_ + kCommitTimeout, guard_.Bind([this] {
+    if (state_ == State::kAdmitting) CheckAdmissionTimeout(context_.scheduler.GetNow());
+  }));
   WaitForPorts(context_.port_pool.ReservePorts());
 }
 
@@ -201,10 +206,11 @@ void RoomSession::CommitJoin() {
   if (join_) return;
   media_.UpdateRecord();
   const Admission& admission = record_.admission;
+  const TimeDelta elapsed_time = media_.IsAtEntry() ? 0s : context_.scheduler.GetNow() - start_time_;
   join_ = context_.edge.GetCall(admission.call_id)
               .CommitJoin(
                   {admission.participant, media_.IsSendingMedia(), credentials_, replicator_.CreateDialog()},
-                  kCommitTimeout, std::bind_front(&RoomSession::HandleJoinOutcome, this));
+                  std::max(kCommitTimeout - elapsed_time, kMinCommitTimeout), std::bind_front(&RoomSession::HandleJoinOutcome, this));
 }
 
 void RoomSession::HandleJoinOutcome(const Result<JoinOutcome>& outcome) {
@@ -559,7 +565,7 @@ void RoomSession::CheckAdmissionTimeout(Timestamp now) {
   // The commit has a timeout of its own.
   if (join_ && !HasJoined()) return;
   const bool awaits_control_plane = port_reservation_ || (!join_ && !recording_fault_ && !media_.IsAtEntry());
-  if (awaits_control_plane && now - start_time_ > kCommitTimeout) {
+  if (awaits_control_plane && now - start_time_ >= kCommitTimeout) {
     const Error error =
         MakeControlPlaneError(port_reservation_ ? "etcd has not committed the RTP ports"
                                                 : "the call's controller has not read the call");
