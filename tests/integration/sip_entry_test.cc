@@ -178,12 +178,12 @@ TEST_F(SipEntryTest, RepeatedRequestWithIdempotencyKeyIssuesOnePin) {
       503);
   store.SetResponsesLost(false);
   world_.RunFor(5s);
-  // The PIN, its tombstone and the request.
-  ASSERT_EQ(count_keys(), 3);
+  // The PIN and the request.
+  ASSERT_EQ(count_keys(), 2);
 
   const boost::json::value answer = RequestJson("POST", "/v1/sip/pins", body);
   const std::string pin(answer.at("pin").as_string());
-  EXPECT_EQ(count_keys(), 3);
+  EXPECT_EQ(count_keys(), 2);
   ASSERT_EQ(DialEntry(AddRoom(), fmt::format("sip:*{}@node", pin)).status, 200);
   EXPECT_TRUE(WaitForHeight(rooms_.back(), 720));
 
@@ -191,7 +191,7 @@ TEST_F(SipEntryTest, RepeatedRequestWithIdempotencyKeyIssuesOnePin) {
   RequestJson("DELETE", "/v1/sip/pins/" + pin);
   api_node_index_ = (api_node_index_ + 1) % kNodeCount;
   EXPECT_EQ(RequestJson("POST", "/v1/sip/pins", body), answer);
-  EXPECT_EQ(count_keys(), 2);
+  EXPECT_EQ(count_keys(), 1);
 
   EXPECT_NE(IssuePin(R"(, "lifetime_s": 60, "idempotency_key": "b")"), pin);
   EXPECT_NE(IssuePin(), IssuePin());

@@ -231,7 +231,8 @@ TEST_F(SipIsolationTest, NodeWhosePortsAreAllQuarantinedRefusesRoomsForADay) {
       {.writes = {{GetStoredPortsKey(NodeId{0}), StoredPortsFormat::Encode(stored)}}}));
   ASSERT_TRUE(cluster_.RestartNode(0, EventDisk::kEmpty));
   ASSERT_TRUE(cluster_.WaitUntilReady());
-  EXPECT_THAT(DialForRefusal(world_, AddPhone(kNatPhoneSdp), 0, "call"), testing::HasSubstr("no free RTP port"));
+  EXPECT_THAT(DialForRefusal(world_, AddPhone(kNatPhoneSdp), 0, "call"),
+              testing::HasSubstr("no free RTP port"));
 
   cluster_.KillNode(0);
   for (const uint16_t port : stored.rtp_ports)

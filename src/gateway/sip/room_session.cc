@@ -210,7 +210,8 @@ void RoomSession::CommitJoin() {
   join_ = context_.edge.GetCall(admission.call_id)
               .CommitJoin(
                   {admission.participant, media_.IsSendingMedia(), credentials_, replicator_.CreateDialog()},
-                  std::max(kCommitTimeout - elapsed_time, kMinCommitTimeout), std::bind_front(&RoomSession::HandleJoinOutcome, this));
+                  std::max(kCommitTimeout - elapsed_time, kMinCommitTimeout),
+                  std::bind_front(&RoomSession::HandleJoinOutcome, this));
 }
 
 void RoomSession::HandleJoinOutcome(const Result<JoinOutcome>& outcome) {
