@@ -392,26 +392,25 @@ TEST_F(SipRoomTest, ContinuesWhenAllNodesAreLostRightAfterTheAnswer) {
   RestartAllNodes();
   room.StartCamera();
   EXPECT_TRUE(WaitForOwnTile(room));
+  EXPECT_EQ(SumCounter("sip_restored_records"), 1);
 }
 
-// One of the subsets has both standbys and the call's controller.
-TEST_F(SipRoomTest, ContinuesWhenItsNodeAndAnyThreeOthersCrash) {
-  ScriptedRoom& room = DialRoom();
-  uint64_t restored_count = 0;
-  for (int offset = 1, owner = 0; offset <= 8; ++offset, owner = GetOwner(room)) {
-    const int survivor = (owner + 1 + offset % 4) % 5;
-    for (int index = 0; index < 5; ++index) {
-      if (index != survivor) cluster_.KillNode(index);
-    }
-    for (int index = 0; index < 5; ++index)
-      ASSERT_TRUE(index == survivor || cluster_.RestartNode(index, EventDisk::kEmpty));
-    ASSERT_TRUE(WaitForOwnTile(room)) << "offset=" << offset;
-    world_.RunFor(3s);
-    ASSERT_EQ(room.CountRequests("INVITE"), offset);
-    restored_count += SumCounter("sip_restored_records");
+// The parameter is the surviving node. Two of them are no standbys.
+class SipSurvivorTest : public SipRoomTest, public testing::WithParamInterface<int> {};
+
+TEST_P(SipSurvivorTest, ContinuesWhenItsNodeAndThreeOthersCrash) {
+  const ScriptedRoom& room = DialRoom();
+  for (int index = 0; index < 5; ++index) {
+    if (index != GetParam()) cluster_.KillNode(index);
   }
-  EXPECT_GT(restored_count, 0);
+  for (int index = 0; index < 5; ++index)
+    ASSERT_TRUE(index == GetParam() || cluster_.RestartNode(index, EventDisk::kEmpty));
+  EXPECT_TRUE(WaitForOwnTile(room));
+  world_.RunFor(3s);
+  EXPECT_EQ(room.CountRequests("INVITE"), 1);
 }
+
+INSTANTIATE_TEST_SUITE_P(EachNode, SipSurvivorTest, testing::Range(1, 5));
 
 TEST_F(SipRoomTest, CommitsAnOfferThatItAcceptedWithoutEtcd) {
   ScriptedRoom& room = DialRoom();

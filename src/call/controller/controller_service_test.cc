@@ -67,7 +67,7 @@ struct TestNode {
                                   .sources = {CreateRoomCamera(id)},
                                   .encoder_node_hint = encoder_node};
     registrations.push_back(
-        sessions.CommitJoin(participant, true, 1s, [this, participant](const Result<JoinOutcome>& outcome) {
+        sessions.CommitJoin({participant, true}, 1s, [this, participant](const Result<JoinOutcome>& outcome) {
           participants.emplace_back(participant).session_number = outcome->session_number;
           link.ScheduleReport();
         }));
