@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "call/state/call_keys.h"
 #include "tests/integration/api_test_support.h"
 
 namespace ronde::tools {
@@ -160,6 +161,25 @@ TEST_F(CommittedSessionTest, SessionEndsAfterTheLossOfAllNodesWithTheirDisks) {
   world_.RunFor(70s);
   EXPECT_THAT(DescribeEvents(), ElementsAre("call.started", "participant.joined alice", "call.recovered",
                                             "participant.left alice timeout", "call.ended empty"));
+}
+
+TEST_F(CommittedSessionTest, SweepDeletesOnlyExpiredSettingsAndTheirHeads) {
+  for (const auto& [call_id, ttl_s] : {std::pair("short", 10'800), {"long", 86'400}})
+    RequestJson("POST", "/v1/calls", fmt::format(R"({{"call_id": "{}", "ttl_s": {}}})", call_id, ttl_s));
+  const auto count_keys = [&](const CallId& call_id) {
+    return store_.ReadRange({GetCallKey(kCallHeadPrefix, call_id)}).size() +
+           store_.ReadRange({GetCallKey(kCallSettingsPrefix, call_id)}).size();
+  };
+  ASSERT_EQ(count_keys("short"), 2);
+  for (int number = 1;; ++number) {
+    simulation::SimulatedHost* host =
+        world_.FindHost(*SocketAddress::Parse(fmt::format("10.0.0.{}:1", number)));
+    if (host == nullptr) break;
+    host->StepWallClock(3h);
+  }
+  world_.RunFor(12min);
+  EXPECT_EQ(count_keys("short"), 0);
+  EXPECT_EQ(count_keys("long"), 2);
 }
 
 TEST_F(CommittedSessionTest, RecordingThatWaitsIsBoundByAResumeAfterTheTimeout) {

@@ -1,6 +1,8 @@
 // Joins and resumes on the edge of a recorded meeting whose only participant has disconnected. etcd is down,
 // except while a join is committed.
 
+#include <boost/json/parse.hpp>
+
 #include "base/auth/tokens.h"
 #include "tests/integration/api_test_support.h"
 
@@ -250,7 +252,12 @@ TEST_F(UnrecordedNewcomerTest, ResumedMeetingHasAGapAndAFaultIfEtcdFailsAfterCom
   world_.RunFor(15s);
   world_.GetMetadataService().SetAvailable(false);
   alice.Connect(edge_index_);
+  world_.RunFor(1s);
+  EXPECT_EQ(CountRecordedPackets(alice), 50);
   ExpectReportedGap(alice);
+  EXPECT_EQ(RequestJson("GET", recording_path_ + "/tracks").at("tracks"),
+            boost::json::parse(R"([{"identity": "alice", "file_name": "alice.opus"}])"));
+  EXPECT_EQ(RequestJson("GET", recording_path_).at("speech_gaps"), boost::json::array());
 }
 
 TEST_F(UnrecordedNewcomerTest, ResumedMeetingIsRecordedAfterIdleTimeoutOfComposite) {

@@ -87,6 +87,28 @@ TEST_F(WebhookTest, ReplacementKeepsItsReasonAndOrderThroughADrain) {
                           "participant.joined alice"));
 }
 
+TEST_F(WebhookTest, LeaveKeepsItsReasonIfTheRejoinFollowsAtOnce) {
+  Join("bob", 0);
+  const int controller_index = FindController();
+  for (const int leave_offset : {0, 1}) {
+    for (const int join_offset : {0, 1, 2}) {
+      ScriptedParticipant& first = Join("alice", (controller_index + leave_offset) % kNodeCount);
+      world_.RunFor(2s);
+      events_.clear();
+      first.SendMessage(R"({"type": "leave"})");
+      // A join that overtakes the leave of another edge replaces its session.
+      if (join_offset != leave_offset) world_.RunFor(1ms);
+      ScriptedParticipant& second = Join("alice", (controller_index + join_offset) % kNodeCount);
+      world_.RunFor(2s);
+      EXPECT_THAT(DescribeEvents(events_),
+                  ElementsAre("participant.left alice left", "participant.joined alice"))
+          << "leave_offset=" << leave_offset << " join_offset=" << join_offset;
+      second.SendMessage(R"({"type": "leave"})");
+      world_.RunFor(1s);
+    }
+  }
+}
+
 // Alice and Bob are in the call when etcd fails. Nodes are named by their rank for the call.
 class WebhookOutageTest : public ApiTest {
  protected:
@@ -121,6 +143,21 @@ TEST_F(WebhookOutageTest, DeparturesKeepTheirOrderAndTimes) {
   EXPECT_LT(std::chrono::abs(GetEventTime(0) - start_time), 100ms);
   EXPECT_LT(std::chrono::abs(GetEventTime(1) - start_time - 10s - kParticipantTimeout), 2s);
   EXPECT_EQ(GetEventTime(2) - GetEventTime(1), kEmptyMeetingTimeout);
+}
+
+TEST_F(WebhookOutageTest, LeaveKeepsItsReasonIfTheRejoinFollowsTheOutageAtOnce) {
+  alice_.SendMessage(R"({"type": "leave"})");
+  world_.RunFor(10s);
+  world_.GetMetadataService().SetAvailable(true);
+  ScriptedParticipant& rejoin =
+      participants_.emplace_back(client_host_, cluster_.GetEndpoints(), "call", "alice");
+  for (int attempt = 0; attempt < 10 && !rejoin.IsInCall(); ++attempt) {
+    rejoin.Connect(node_indexes_[0]);
+    world_.RunUntil([&] { return !rejoin.is_open || rejoin.IsInCall(); }, 1s);
+  }
+  world_.RunFor(10s);
+  EXPECT_THAT(DescribeEvents(events_),
+              ElementsAre("participant.left alice left", "participant.joined alice"));
 }
 
 TEST_F(WebhookOutageTest, LeaveOutlastsCrashOfTheController) {

@@ -125,6 +125,16 @@ TEST_F(CallStoreTest, NumbersIncreaseAcrossTheDeletionOfAnIdleCall) {
   EXPECT_GT(Execute(first_, {CreateJoin(2, "alice")})->session_number, session_number);
 }
 
+TEST_F(CallStoreTest, SettingsWithAnUnknownEnumValueAdmitNobody) {
+  ASSERT_TRUE(Execute(first_, {ChangeSettings{SettingsAction::kRemove, "bob", 24h}}));
+  CallSettings settings = first_.store.FindRecord()->settings;
+  settings.muted_kinds_by_identity["alice"] = {static_cast<SourceKind>(7)};
+  ASSERT_TRUE(metadata_.ApplyTransaction(
+      {.writes = {{GetCallKey(kCallSettingsPrefix, "call"), CallSettingsFormat::Encode(settings)}}}));
+  EXPECT_EQ(Execute(second_, {CreateJoin(1, "alice")}).GetError().code, ErrorCode::kDataCorrupted);
+  EXPECT_EQ(CountSessions(), 0);
+}
+
 TEST_F(CallStoreTest, UnreadableSessionIsAnErrorAndNoEmptyCall) {
   ASSERT_TRUE(Execute(first_, {CreateJoin(1, "alice")}));
   ASSERT_TRUE(metadata_.ApplyTransaction({.writes = {{GetSessionPrefix("call") + "1", "\x7f"}}}));
