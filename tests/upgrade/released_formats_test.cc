@@ -7,6 +7,7 @@
 #include <sstream>
 
 #include "base/hash.h"
+#include "call/edge/admission.h"
 #include "cluster/membership/membership_keys.h"
 #include "pipeline/encoding/ownership_record.h"
 #include "platform/files.h"
