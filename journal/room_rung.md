@@ -65,3 +65,6 @@ Four of 20,000 random fault schedules left a room at 90p or 180p on a healthy li
 - All round trips before the probes were delayed, so the small probe seemed to have no delay, and gave no slope with the largest one. The prober then
   repeated the largest for good. It now starts again at a quarter of that size, after one report without a probe.
 - While a room gets no video, no sender report follows a probe. Each such probe counted as lost and doubled the interval. It is now repeated.
+
+**A delay at the queue's limit.** On 300 kbps with a 16 kB bucket, probes of 12 and 19 kB were delayed by 8 and 84 ms, a slope of 653 kbps, after one of 25 kB had overflowed the queue of 100 ms.
+The room got 270p and lost 17% of its packets. After an overflow, a delay above 80 ms now gives no slope. Whether that probe was cut short or met a fuller bucket was not determined.

@@ -20,3 +20,13 @@ removed while its node is down.
 
 **Cost.** A room that cancels during the commit, or whose node fails between the commit and the 200, has joined and left, and has replaced its identity's
 earlier session. Before, it joined with its ACK. A claim rewrites the head and the session instead of one small key.
+
+**Measurements.** `ronde simulate`, 9 nodes, 45 calls of two rooms, seeds 1 to 3, `resume_ms`:
+
+| Fault | 0.2.1: p50, max | Call state: p50, max |
+|---|---|---|
+| One node | 673 to 708, 711 to 713 | 676 to 680, 711 to 715 |
+| One zone | 708 to 710, 711 to 1,122 | 708 to 709, 713 to 728 |
+
+The two workloads of 5.7 failed in 8 of 32 runs of 0.2.1, and in none now. `peak_zone_loss` was not compared, so the claims' cost in a saturated etcd is unknown.
+If the owner, both standbys, the controller and all other edges of a call fail while the cluster runs on, the takeover waits a second for the `CallWaker`, instead of 250 ms for the scan.

@@ -72,6 +72,9 @@ std::optional<DataRate> ReportProber::MeasureCapacity(Sample sample) const {
   if (!previous_sample_ || 2 * sample.size < 3 * previous_sample_->size ||
       previous_sample_->delay < kMinDelay || sample.delay < previous_sample_->delay + kMinDelay)
     return std::nullopt;
+  // A larger probe has overflowed the queue, so this delay may be the queue's limit, which overstates the
+  // slope.
+  if (overflowing_size_ && sample.delay > 2 * kTargetDelay) return std::nullopt;
   const DataRate slope =
       ComputeRate(sample.size - previous_sample_->size, sample.delay - previous_sample_->delay);
   // A bucket makes the slope lower than the rate. A higher one shows that the queue dropped part of the
