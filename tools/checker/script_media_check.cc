@@ -148,6 +148,21 @@ class RecordingCheck {
       return !log_.CanBeExpelled(other_session, *connection.admitted_time) &&
              !log_.CanBeReplaced(other_session, *connection.admitted_time);
     };
+    // The only participant so far returns within 10 s of losing its connection.
+    const LoggedConnection& first = log_.connections.front();
+    const auto is_between = [&](const LoggedConnection& other) {
+      return &other != &first && other.send_time < connection.send_time &&
+             (other.identity == first.identity || other.send_time < first.end_time + kResumeGraceTime);
+    };
+    if (first.identity == connection.identity && first.admitted_time &&
+        first.end_time > recording_.start_confirm_time + kLeaveDelay &&
+        *connection.admitted_time + kLeaveDelay < first.end_time + kRejoinTimeout &&
+        !first.record->leave_time && !first.record->error_time &&
+        !cluster_.HasFault(0s, *connection.admitted_time) &&
+        log_.is_recording_requested.GetWrites().size() == 2 &&
+        !log_.CanBeExpelled(*log_.FindSession(first.participant_id), *connection.admitted_time) &&
+        std::ranges::none_of(log_.connections, is_between))
+      return true;
     // A start in an empty call waits for the next join or resume.
     const auto can_precede = [&](const LoggedConnection& other) {
       return other.end_time + kResumeGraceTime > recording_.start_send_time &&

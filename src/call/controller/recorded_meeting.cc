@@ -157,7 +157,7 @@ RecordedMeeting::Deadlines RecordedMeeting::GetDeadlines(const RecordingIntent& 
 std::optional<Absence> RecordedMeeting::FindAbsenceForJoin(const CallRecord& record,
                                                            const std::string& identity) const {
   const std::optional<Absence> absence = FindAbsence(record);
-  if (!absence || record.head.recording->exclusion) return absence;
+  if (!absence) return absence;
   const RecordingIntent& recording = *record.head.recording;
   // A participant's own return is less doubtful than another's arrival, so it has the latest time at which
   // its earlier session can have left.
@@ -165,6 +165,8 @@ std::optional<Absence> RecordedMeeting::FindAbsenceForJoin(const CallRecord& rec
   if (const SessionRecord* predecessor = record.FindSession(identity);
       predecessor != nullptr && recording.Includes(*predecessor)) {
     extension = kRejoinTimeout - kResumeGracePeriod;
+  } else if (recording.exclusion) {
+    return absence;
   } else if (recording.last_leave && IsSameCaller(recording.last_leave->identity, identity)) {
     extension = recording.last_leave->time - recording.last_leave->certain_time;
   }

@@ -78,7 +78,7 @@ struct Absence {
 struct Exclusion {
   uint64_t sequence = 0;
   WallTime join_time;
-  // It has replaced a session of that meeting.
+  // It or a later one has replaced a session of that meeting. `join_time` is then of that join.
   bool is_rejoin = false;
 
   bool operator==(const Exclusion&) const = default;

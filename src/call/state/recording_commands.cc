@@ -36,14 +36,23 @@ void BindRecording(Transition& transition, uint64_t sequence) {
 void AddRecordedEntry(Transition& transition, const SessionRecord& session,
                       const std::optional<Absence>& absence, bool has_media) {
   std::optional<RecordingIntent>& recording = transition.head.recording;
-  if (!recording || recording->exclusion) return;
+  if (!recording) return;
+  const SessionRecord* predecessor = transition.record.FindSession(session.identity);
+  const bool is_rejoin = predecessor != nullptr && recording->Includes(*predecessor);
+  if (recording->exclusion) {
+    // A new participant who came first does not keep an earlier one from continuing the meeting.
+    if (is_rejoin && !absence) {
+      std::ignore = Apply(transition, ContinueRecording());
+    } else if (is_rejoin && !recording->exclusion->is_rejoin) {
+      recording->exclusion = {recording->exclusion->sequence, transition.now, is_rejoin};
+    }
+    return;
+  }
   if (!recording->IsBound()) {
     BindRecording(transition, session.entry_sequence);
   } else if (absence) {
     std::ignore = Apply(transition, MarkAbsence{*absence});
-    const SessionRecord* predecessor = transition.record.FindSession(session.identity);
-    recording->exclusion = {session.entry_sequence, transition.now,
-                            predecessor != nullptr && recording->Includes(*predecessor)};
+    recording->exclusion = {session.entry_sequence, transition.now, is_rejoin};
     return;
   } else {
     recording->absence.reset();
