@@ -134,9 +134,14 @@ TEST_F(ServerApiTest, DocumentDescribesEveryRouteAndResponse) {
   RequestJson("POST", recording + "/verify");
   RequestJson("DELETE", recording);
   const json::value pin = RequestJson("POST", "/v1/sip/pins", R"({"call_id": "call", "digit_count": 6})");
-  RequestJson("DELETE", "/v1/sip/pins/" + json::value_to<std::string>(pin.at("pin")));
+  const std::string pin_path = "/v1/sip/pins/" + json::value_to<std::string>(pin.at("pin"));
+  RequestJson("POST", pin_path + "/confirm", R"({"call_id": "call"})");
+  RequestJson("POST", "/v1/sip/confirm-pins");
+  RequestJson("DELETE", pin_path);
   RequestJson("POST", "/v1/sip/credentials",
               R"({"call_id": "*", "identity": "boardroom", "lifetime_s": 60})");
+  RestoreBackup(world_.GetMetadataService().TakeSnapshot());
+  CompleteCatalog();
   RequestJson("POST", "/v1/nodes/3/drain");
   RequestJson("POST", "/v1/nodes/4/decommission");
   RequestJson("GET", "/v1/nodes/4/maintenance");
