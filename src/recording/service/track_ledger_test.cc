@@ -78,6 +78,17 @@ TEST_F(TrackLedgerTest, KeepsAllSpeechThroughFailoversOfTheComposite) {
   EXPECT_EQ(GetTimeline().segments.back().index / kMaxLedgerSegments, 3);
 }
 
+TEST_F(TrackLedgerTest, WritesNoMetadataPerSegment) {
+  const auto read_entry = [&] { return world.GetMetadataService().ReadRange({GetRecordKey(id)}).at(0); };
+  const MetadataEntry initial_entry = read_entry();
+  world.RunFor(1s);
+  const MetadataEntry entry = read_entry();
+  EXPECT_LE(entry.value.size() - initial_entry.value.size(), 70);
+  world.RunFor(5min);
+  EXPECT_EQ(read_entry().revision, entry.revision);
+  StopAndExpectAllSpeech();
+}
+
 TEST_F(TrackLedgerTest, KeepsAllSpeechThroughTheLossOfTwoReplicas) {
   world.RunFor(3s);
   cluster.KillNode(replicas[0]);
@@ -218,7 +229,7 @@ TEST(TrackUploadTest, KeepsTheTracksOfManyEdgesAfterTheReplicasAreDropped) {
   ASSERT_EQ(cluster.StopRecording(0, id), RecordingState::kStopped);
   EXPECT_THAT(GetGapReasons(cluster.GetTimeline(0, id)), ElementsAre(GapReason::kNoVideo));
   EXPECT_LT(cluster.GetWorld().GetMetadataService().ReadRange({GetRecordKey(id)}).at(0).value.size(),
-            130 * speakers.size());
+            75 * speakers.size());
   cluster.GetWorld().RunFor(60s);
   for (size_t index = 0; index < cluster.GetNodeCount(); ++index)
     EXPECT_THAT(cluster.ReadLedgerFiles(index), IsEmpty());
@@ -228,6 +239,13 @@ TEST(TrackUploadTest, KeepsTheTracksOfManyEdgesAfterTheReplicasAreDropped) {
     EXPECT_NEAR(tracks.at(std::to_string(index)).size(), 250, 1);
   }
   EXPECT_EQ(ReadSpeech(cluster, 2, id, {.lists_identities = true})->size(), speakers.size());
+  // A player ignores an index that does not reach the end of the file.
+  const ByteView file = cluster.GetBucket().objects.at(id + "/1/recording.mp4");
+  ByteReader index(file.subspan(AsText(file).find("sidx") + 26));
+  size_t indexed_size = 0;
+  for (auto count = index.ReadInteger<uint16_t>(); count > 0; --count, index.ReadBytes(8))
+    indexed_size += index.ReadInteger<uint32_t>();
+  EXPECT_EQ(indexed_size, index.GetRemaining().size());
   EXPECT_EQ(cluster.VerifyRecording(3, id).corrupt_copy_count, 0);
 }
 
