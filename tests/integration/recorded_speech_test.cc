@@ -222,15 +222,25 @@ class RecordedSpeechTest : public ApiTest, public testing::WithParamInterface<ui
 
     int word_count = 0;
     int missing_count = 0;
-    for (size_t index = 0; index < kIdentities.size(); ++index) {
-      const Samples track = DecodeFile(Download(fmt::format("/tracks/{}", kIdentities[index])));
+    std::vector<Samples> tracks;
+    // Overlapping words can correlate, so each speaker is looked for in the mix without the others' tracks.
+    Samples residual = mix;
+    for (const char* identity : kIdentities) {
+      Samples& track = tracks.emplace_back(DecodeFile(Download(fmt::format("/tracks/{}", identity))));
       EXPECT_EQ(track.size(), mix.size());
+      track.resize(mix.size());
+      std::ranges::transform(residual, track, residual.begin(), std::minus());
+    }
+    for (size_t index = 0; index < kIdentities.size(); ++index) {
+      const Samples& track = tracks[index];
+      Samples own_mix(mix.size());
+      std::ranges::transform(residual, track, own_mix.begin(), std::plus());
       for (const SpokenWord& word : speakers_[index].words) {
         if (word.start_time < origin || word.GetEndTime() > stop_time - 100ms) continue;
         ++word_count;
         const TimeDelta time = word.start_time - origin;
         EXPECT_LT(MeasureGain(word, track, time + 2s), kMinGain) << "the filter finds a word at a wrong time";
-        const double mix_gain = MeasureGain(word, mix, time);
+        const double mix_gain = MeasureGain(word, own_mix, time);
         const double track_gain = MeasureGain(word, track, time);
         if (std::min(mix_gain, track_gain) >= kMinGain) continue;
         ++missing_count;
