@@ -49,11 +49,13 @@ The unit tests passed at once. The checker, which requires each packet that a li
 | Nothing after `stop_time` belongs to a recording. | After an edge's crash that time is an estimate from before the crash, and it cut off the last words with their marker. |
 | The sum of small decreases of the transit time is a clock's gain. | With a floor of zero, jitter accumulates too. |
 | A silence of 216 to 316 ms after ten drains is a hole at a handover; two fixes went there first. | It was the end of the file. Each handover moved the video by up to 20 ms, to line up audio that segments no longer hold, and the video outlasted the speech by 140 ms at the stop. |
+| Ten of 100 seeds of the speech test miss a word in the mix because overlapping voices confuse the matched filter. | Seven did. In three the mix had a full-scale click, 9 to 19 times a minute: CELT predicts a frame's energy from the previous one, and the decoder had not seen the silence that the edge drops. Priming only a new decoder changed nothing; each missing packet is now decoded as silence. |
 | The delayed playlist makes Chromium fail to start, in 6 of 9 runs at a load of 200. | 0.2.1 failed in 3 of 4. Chromium reports "Segment queue never had any data" when it has fetched all three files before playback begins. |
 
 ## Result
 
-`RecordedSpeechTest` has three espeak-ng voices, stalls of up to 4 s, and kills and pauses of writers, edges and replicas. RESULTS
+`RecordedSpeechTest` has three espeak-ng voices, stalls of up to 4 s, and kills and pauses of writers, edges and replicas. Four seeds run in CI. In 100 seeds, 621 of 18,550 words
+were missing, each under a marker.
 
 **Open.** Speech in the first 0.5 s before a recording's first frame is saved but not played. A speaker whose delay lasts over 5 s, or from the first packet, plays late until
 a pause. A step of the cluster clock [shifts later tracks](issues_beyond_the_fault_model.md).

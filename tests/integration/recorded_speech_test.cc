@@ -27,6 +27,8 @@ constexpr int64_t kPacketSampleCount = GetPacketSampleCount(kAnalysisRate);
 // Of a word that counts as found. A loss of a quarter of its energy fails.
 constexpr double kMinGain = 0.75;
 constexpr int kMaxOffsetPacketCount = 3;
+// In -dBov, of what the mix has beyond the tracks. A voice reaches about 20.
+constexpr int kMaxClickLevel = 15;
 
 Samples ReadSamples(const std::string& command) {
   const std::string bytes = RunCommand(command);
@@ -230,6 +232,12 @@ class RecordedSpeechTest : public ApiTest, public testing::WithParamInterface<ui
       EXPECT_EQ(track.size(), mix.size());
       track.resize(mix.size());
       std::ranges::transform(residual, track, residual.begin(), std::minus());
+    }
+    // A decoder that starts within a word needs 80 ms to converge (RFC 7845, section 4.6).
+    for (size_t index = 4 * kPacketSampleCount; index + kPacketSampleCount <= residual.size();
+         index += kPacketSampleCount) {
+      EXPECT_GT(ComputeAudioLevel(SampleView(residual).subspan(index, kPacketSampleCount)), kMaxClickLevel)
+          << "the mix has a click at time_ms=" << index * 1000 / kAnalysisRate;
     }
     for (size_t index = 0; index < kIdentities.size(); ++index) {
       const Samples& track = tracks[index];

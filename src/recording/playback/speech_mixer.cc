@@ -92,9 +92,14 @@ class SpeechMixer {
     } else {
       selected.resize(1);
     }
+    // The player would predict the new speaker's first frame from the other's speech.
+    const bool interrupts_speech = primary_ != nullptr && primary_ != selected.front() &&
+                                   primary_->packets[index - 1] != nullptr &&
+                                   IsSpeechLevel(primary_->packets[index - 1]->audio_level);
     primary_ = selected.front();
     // A player would not use the FEC in a loss packet.
-    if (selected.size() == 1 && !IsLossPacket(primary_->packets[index]->payload)) return;
+    if (selected.size() == 1 && !interrupts_speech && !IsLossPacket(primary_->packets[index]->payload))
+      return;
     const int end_index = std::min<int>(index + kEncodingHoldCount, std::ssize(slots_));
     for (int other = std::max(0, index - kWarmUpCount); other < end_index; ++other)
       slots_[other].is_encoded = true;
@@ -105,8 +110,10 @@ class SpeechMixer {
     Samples samples;
     for (speaker.next_index = std::max(speaker.next_index, index - kWarmUpCount); speaker.next_index <= index;
          ++speaker.next_index) {
-      if (const SpeechPacket* packet = speaker.packets[speaker.next_index])
-        samples = speaker.decoder->DecodePacket(packet->payload);
+      // CELT predicts each frame's energy from the last, so an onset would click without the silence before
+      // it.
+      const SpeechPacket* packet = speaker.packets[speaker.next_index];
+      samples = speaker.decoder->DecodePacket(packet != nullptr ? ByteView(packet->payload) : kOpusSilence);
     }
     samples.resize(kSampleCount);
     return samples;
