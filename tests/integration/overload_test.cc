@@ -118,6 +118,8 @@ TEST_F(OverloadTest, CallThatResumesHaveSplitGathersAgain) {
     for (const double pause_s : {0.56, 0.58, 0.6, 0.62, 0.64}) {
       workload_.clear();
       AddCalls("meetings", 3, 0, 1, 6);
+      // Gathering waits while the node that it would empty has the speaker.
+      workload_ += "speaker_change_s = 3\n";
       AddEvent(
           fmt::format("at_s = 4\nfor_s = {}\naction = 'pause_node'\ntarget = 'most_participants'", pause_s));
       Simulate(20, 18);
