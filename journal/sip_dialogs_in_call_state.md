@@ -30,3 +30,6 @@ earlier session. Before, it joined with its ACK. A claim rewrites the head and t
 
 The two workloads of 5.7 failed in 8 of 32 runs of 0.2.1, and in none now. `peak_zone_loss` was not compared, so the claims' cost in a saturated etcd is unknown.
 If the owner, both standbys, the controller and all other edges of a call fail while the cluster runs on, the takeover waits a second for the `CallWaker`, instead of 250 ms for the scan.
+
+A zone's loss on 90 nodes with 32,000 participants, 1,000 of them rooms, took longer in one run each: p50 710 to 734 ms, p99 1,047 to 1,172, max 1,654 to 1,747.
+That counts all subscriptions and the whole call state, so the rooms' share of the difference is not known.
