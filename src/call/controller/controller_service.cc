@@ -176,6 +176,8 @@ void ControllerService::RegisterCommandHandlers() {
   Messenger& messenger = context_.messenger;
   registrations_.push_back(messenger.RegisterRequestHandler<JoinCallRequest>(
       [this](const MessageSender& sender, const JoinCallRequest& request, const auto& responder) {
+        if (request.controller != context_.membership.GetSelf().identity)
+          return responder(MakeMovingError(request.call_id));
         const Result<CallCoordinator*> coordinator = GetCoordinator(request.call_id, sender);
         coordinator ? (*coordinator)->HandleJoin(request, responder) : responder(coordinator.GetError());
       }));

@@ -46,7 +46,8 @@ void SessionLink::SendJoin(uint64_t join_number) {
         request.departures.size() < kMaxLeavesPerRequest)
       request.departures.push_back(DescribeLeave(leave));
   }
-  messenger_.Call(SelectController(membership_, call_id_).id, request, timeout,
+  request.controller = SelectController(membership_, call_id_);
+  messenger_.Call(request.controller.id, request, timeout,
                   guard_.Bind(std::bind_front(&SessionLink::HandleJoinResponse, this, join_number)));
 }
 

@@ -54,8 +54,10 @@ struct JoinCallRequest {
   TimeDelta timeout{};
   // The uncommitted ones of the same identity, which would otherwise count as replaced.
   std::vector<Departure> departures;
+  // The transport repeats a message to a restarted node, by when its successor may have refused the join.
+  NodeIdentity controller;
 
-  RONDE_SERIALIZE(call_id, session, timeout, departures)
+  RONDE_SERIALIZE(call_id, session, timeout, departures, controller)
 };
 
 struct LeaveCallRequest {
