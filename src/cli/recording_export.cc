@@ -100,7 +100,7 @@ class Exporter {
     for (const std::string& uri : uris) targets.push_back(fmt::format("{}/hls/{}?strict", target_, uri));
     Mp4SeekIndex seek_index(uris.size());
     int64_t seek_index_offset = 0;
-    const Status status = client_.DownloadAll(targets, [&](size_t index, Result<std::string> body) -> Status {
+    Status status = client_.DownloadAll(targets, [&](size_t index, Result<std::string> body) -> Status {
       if (!body && body.GetError().code == ErrorCode::kDataCorrupted) {
         ++result_.corrupt_segment_count;
         body = client_.Download(fmt::format("{}/hls/{}", target_, uris[index]));
