@@ -114,10 +114,15 @@ class SpeechInspector {
     const TimeDelta time =
         sent->capture_time + speech_offset_.value_or(recording_.speech->start - start_time_);
     const auto marks_packet = [&](const ListedGapRecord& gap) { return gap.start <= time && time < gap.end; };
-    CheckFact(recorded_packets_.contains({participant_id, packet_number}) ||
-                  std::ranges::any_of(recording_.speech->gaps, marks_packet),
-              sent->capture_time, call_.plan.GetIdentity(GetClientIndex(participant_id)), packet_number,
-              [] { return "was heard, and is missing without a speech gap"; });
+    const bool is_marked = std::ranges::any_of(recording_.speech->gaps, marks_packet);
+    // A marker makes a loss explicit, not acceptable. An edge holds a late packet for up to 5.5 s.
+    const bool has_cause =
+        call_.cluster.HasFault(sent->capture_time - kResumeDeadline, sent->capture_time + 6s);
+    CheckFact(recorded_packets_.contains({participant_id, packet_number}) || (is_marked && has_cause),
+              sent->capture_time, call_.plan.GetIdentity(GetClientIndex(participant_id)), packet_number, [&] {
+                return is_marked ? "was heard, and is under a speech gap that no fault explains"
+                                 : "was heard, and is missing without a speech gap";
+              });
   }
 
   const CallRecord& call_;
