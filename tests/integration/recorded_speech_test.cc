@@ -302,6 +302,16 @@ TEST_P(SpeechWithoutEncoderTest, HasEachWordDespiteStalledUplinks) {
   EXPECT_EQ(RequestJson("GET", path_).at_pointer("/gaps/0/reason"), "no_encoder");
 }
 
+TEST_P(SpeechWithoutEncoderTest, MarksWordsThatExceedTheRateLimitAfterALongStall) {
+  speakers_.front().stall_end_time = client_host_.GetNow() + 7s;
+  world_.RunFor(20s);
+  RequestJson("POST", path_ + "/stop");
+  world_.RunFor(3s);
+  const json::value timeline = RequestJson("GET", path_);
+  ASSERT_EQ(timeline.at("speech_gaps").as_array().size(), 1) << timeline.at("speech_gaps");
+  EXPECT_EQ(timeline.at_pointer("/speech_gaps/0/reason"), "not_saved");
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, SpeechWithoutEncoderTest, testing::Values(1));
 
 }  // namespace

@@ -208,5 +208,20 @@ TEST_F(ContinuedMeetingTest, GapOutlastsCrashOfAllNodes) {
   ExpectKnownIssue("STATE-2", RequestJson("GET", path_).at("health") == "incomplete");
 }
 
+TEST_F(RecordingOutageTest, MarksSpeechOfAnEdgeThatFailsBeforeItsLedgerIsCommitted) {
+  ScriptedParticipant& speaker = JoinWithoutCamera(/*has_microphone=*/true);
+  world_.RunFor(3s);
+  world_.GetMetadataService().SetAvailable(false);
+  for (int count = 0; count < 200; ++count) {
+    speaker.SendAudioPacket();
+    world_.RunFor(20ms);
+  }
+  api_node_index_ = controller_index_;
+  cluster_.KillNode(edge_index_);
+  world_.GetMetadataService().SetAvailable(true);
+  world_.RunFor(30s);
+  ExpectKnownIssue("TRACK-1", !RequestJson("GET", path_).at("speech_gaps").as_array().empty());
+}
+
 }  // namespace
 }  // namespace ronde::tools

@@ -221,6 +221,16 @@ TEST_F(SipIsolationTest, PortsOfConfirmedEndsAreReleased) {
   EXPECT_FALSE(ReadStoredPorts(owner_index).contains(ReadAudioPort(reinvite)));
 }
 
+TEST_F(SipIsolationTest, PortOfACallerThatVanishesAtTheEntryScreenIsReleased) {
+  ScriptedRoom& caller = AddPhone(kPhoneSdp);
+  const uint16_t port = ReadAudioPort(
+      caller.Dial(0, "first", [](SipMessage& invite) { invite.request_uri.text = "sip:*@node"; }));
+  caller.admitted_node = SocketAddress();
+  ASSERT_TRUE(ReadStoredPorts(0).contains(port));
+  world_.RunFor(2min);
+  EXPECT_FALSE(ReadStoredPorts(0).contains(port));
+}
+
 TEST_F(SipIsolationTest, NodeWhosePortsAreAllQuarantinedRefusesRoomsForADay) {
   cluster_.KillNode(0);
   StoredPorts stored;

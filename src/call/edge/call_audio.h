@@ -35,7 +35,7 @@ class CallAudio {
   // `packet.participant_id` must be the local participant with `identity`, and the packet must come from an
   // `AudioIngress`.
   void PublishPacket(const std::string& identity, const std::shared_ptr<Frame>& packet);
-  // Call for a microphone's packet that an isolated node discards.
+  // Call for an admitted microphone's packet that the edge discards.
   void MarkDroppedPacket() {
     if (speech_sink_) speech_sink_->MarkDroppedPacket();
   }

@@ -278,8 +278,10 @@ void ParticipantSession::HandleFrame(const ReceivedFrame& received) {
       call_.GetAudio().MarkDroppedPacket();
     return;
   }
-  if (!frame_limiter_.AdmitFrame(received.frame->payload.size(), context_.scheduler.GetNow()))
+  if (!frame_limiter_.AdmitFrame(received.frame->payload.size(), context_.scheduler.GetNow())) {
+    if (source.audio_ingress && access_ == Access::kAdmitted) call_.GetAudio().MarkDroppedPacket();
     return context_.counters.Increment("edge_rate_limited_frames");
+  }
   if (source.kind != SourceKind::kScreen) DetectInterruption(received.arrival_time);
   if (source.audio_ingress) last_audio_time_ = received.arrival_time;
   received.frame->participant_id = participant_.id;
@@ -296,7 +298,9 @@ void ParticipantSession::HandleFrame(const ReceivedFrame& received) {
                                       received.initial_delay);
   } else if (!are_sources_hidden_ && access_ == Access::kAdmitted) {
     // Unlike video, audio reaches listeners before the controller has listed its source.
-    source.audio_ingress->AddPacket(received.frame, !received.lacks_audio_level, received.lost_packet_count);
+    if (!source.audio_ingress->AddPacket(received.frame, !received.lacks_audio_level,
+                                         received.lost_packet_count))
+      call_.GetAudio().MarkDroppedPacket();
   }
 }
 

@@ -670,7 +670,12 @@ void RoomSession::EndSession(std::string_view cause, Departure departure,
   const bool has_left = departure == Departure::kLeft && media_.MarkAsLeft(leave_age);
   state_ = State::kEnded;
   join_.reset();
-  if (HasJoined()) replicator_.DeleteRecord(has_left);
+  if (HasJoined()) {
+    replicator_.DeleteRecord(has_left);
+  } else {
+    // Callers without a secret must not fill the quarantine.
+    ReleasePorts();
+  }
   reinvite_guard_.CancelCallbacks();
   guard_.CancelCallbacks();
   end_timer_.StartAfter({});

@@ -44,7 +44,8 @@ class SpeechSink {
   // Takes every packet that has passed the mute check, on its arrival. `is_selected` is true if it is sent to
   // the listeners. Never blocks.
   virtual void WritePacket(const std::string& identity, const FramePointer& packet, bool is_selected) = 0;
-  // The edge has discarded a packet, because it cannot tell whether its speaker is muted.
+  // The edge has discarded a packet: it is above a rate limit, or the edge cannot tell whether its speaker is
+  // muted.
   virtual void MarkDroppedPacket() = 0;
 };
 

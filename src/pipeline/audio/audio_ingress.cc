@@ -31,18 +31,25 @@ bool NeedsTranscoding(const Frame& packet, TimeDelta duration) {
 AudioIngress::AudioIngress(const Scheduler& scheduler, Counters& counters, PacketCallback on_packet)
     : scheduler_(scheduler), counters_(counters), on_packet_(std::move(on_packet)) {}
 
-void AudioIngress::AddPacket(const std::shared_ptr<Frame>& packet, bool has_audio_level,
+bool AudioIngress::AddPacket(const std::shared_ptr<Frame>& packet, bool has_audio_level,
                              int lost_packet_count) {
   if (packet->codec == Codec::kOpus && IsStereoPacket(packet->payload)) opus_channel_count_ = 2;
   if (lost_packet_count > 0) ReplaceLostPackets(*packet, has_audio_level, lost_packet_count);
   const TimeDelta duration = GetDuration(*packet);
-  if (!AdmitAudio(duration)) return counters_.Increment("audio_rate_limited_packets");
+  if (!AdmitAudio(duration)) {
+    counters_.Increment("audio_rate_limited_packets");
+    return false;
+  }
   // RTP timestamps can step back, as when a PBX changes its source, and later stages drop what is out of
   // order.
   packet->position.capture_time = std::max(packet->position.capture_time, end_time_);
   end_time_ = packet->position.capture_time + duration;
-  if (!NeedsTranscoding(*packet, duration)) return PassPacket(packet, has_audio_level);
-  EncodeSamples(*packet, DecodePacket(*packet, GetSampleRate(packet->codec)));
+  if (NeedsTranscoding(*packet, duration)) {
+    EncodeSamples(*packet, DecodePacket(*packet, GetSampleRate(packet->codec)));
+  } else {
+    PassPacket(packet, has_audio_level);
+  }
+  return true;
 }
 
 // A lost packet is assumed to have the duration of the next one. It may also have carried no audio at all.

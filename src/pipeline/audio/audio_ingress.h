@@ -20,8 +20,9 @@ class AudioIngress {
   // Takes any audio codec and packet duration, in order. Counts and drops a malformed packet, and audio that
   // arrives at more than twice its real-time rate. A packet that overlaps its predecessor is moved to that
   // one's end. `has_audio_level` is true if the packet had the RFC 6464 header extension. The
-  // `lost_packet_count` packets before it are replaced: see `CreateLossPacket`.
-  void AddPacket(const std::shared_ptr<Frame>& packet, bool has_audio_level, int lost_packet_count = 0);
+  // `lost_packet_count` packets before it are replaced: see `CreateLossPacket`. Returns false if the packet
+  // was dropped for its rate.
+  bool AddPacket(const std::shared_ptr<Frame>& packet, bool has_audio_level, int lost_packet_count = 0);
 
  private:
   bool AdmitAudio(TimeDelta duration);
