@@ -51,7 +51,8 @@ TEST(JoinTokenTest, ReturnsSignedClaims) {
 }
 
 TEST(JoinTokenTest, AcceptsTokenFromAnotherImplementation) {
-  const JoinClaims expected_claims{.call_id = "team", .identity = "Zoë", .expiry_time = WallTime(2000s)};
+  const JoinClaims expected_claims{
+      .call_id = "team", .identity = "Zoë", .expiry_time = WallTime(2000s), .issue_time = WallTime(1s)};
   EXPECT_EQ(*VerifyJoinToken(kExternalToken, kKey, kNow), expected_claims);
 }
 
