@@ -29,3 +29,18 @@ seems to have room, attracts more of them, and names the short retry period.
 | The same with the last sample alone, so that any stall during joins refuses calls | 1 | 13 |
 
 **Test.** That test requires 1.4 s of the maximum, and 1 s of the 99th percentile. `RefusesWithinOneSecondInEveryHistory` expects one of 60 seeds to exceed 1 s.
+
+**The shedding of admitted viewers, traced.** With committed joins, seed 1 became one of the histories that shed: 43 of 150 seeds do, against 32 of 150 in
+0.2.1 (p = 0.14). Samples of the forecast show three ways in which it admits too many. A node with a weight of 15 at a load of 0.5 assumes a quarter of its true cost,
+because of `kMinMeasuredWeight`. Below a load of 0.35 it ignores its measurement. And each admission lowers the cost, whose divisor is the current weight.
+
+| Failed attempt, seeds 1 to 72 | Seeds above 1 s | Seeds with `admitted_served_share` below 0.999 |
+|---|---|---|
+| Unchanged | 14 | 21 |
+| The cost is measured from a weight of 12 | 13 | 23 |
+| The same from a load of 0.15 | 14 | 20 |
+| From a weight of 12, with the weight at the median's age | 18 | 22 |
+| From a weight of 4 and a load of 0.12, with the weight at the median's age | 11 | 15 |
+
+Each lets seed 1 pass, and none was adopted: the first three change only the history, and the last extrapolates from a low load, which once refused clients of `peak_mix`.
+So the forecast is not the whole cause. The next attempt should bound the time that refused clients take on the packet path.

@@ -121,8 +121,11 @@ void RenditionSupervisor::Advance() {
   // A move costs each viewer a keyframe, and only a recording needs etcd while it runs.
   const NodeId host_id = location_->origin.id;
   if (context_.membership.IsUnschedulable(host_id) &&
-      (specification_->recording_id || context_.membership.FindNode(host_id)->IsDraining()))
+      (specification_->recording_id || context_.membership.FindNode(host_id)->IsDraining())) {
     RequestHandover();
+  } else {
+    handover_time_.reset();
+  }
   SendRequest(host_id);
 }
 
@@ -142,8 +145,14 @@ void RenditionSupervisor::RequestHandover() {
 }
 
 bool RenditionSupervisor::AdmitHandover(bool has_free_slot) {
-  if (specification_->recording_id) return has_free_slot;
   const Timestamp now = context_.scheduler.GetNow();
+  if (specification_->recording_id) {
+    if (context_.membership.FindNode(location_->origin.id)->IsDraining()) return has_free_slot;
+    // After an outage of etcd the nodes become schedulable one by one, and the host may be the next.
+    handover_time_ =
+        has_free_slot ? handover_time_.value_or(now + kRefreshInterval) : std::optional<Timestamp>();
+    return handover_time_ && now >= *handover_time_;
+  }
   // Without a free slot, a refused recording may be waiting for the next one too.
   if (!has_free_slot || (!handover_time_ && HasHandoverShortage(context_.membership)))
     handover_time_ = now + kHandoverYieldDuration;

@@ -65,7 +65,8 @@ class RenditionSupervisor {
   StartRenditionRequest CreateRequest() const;
   // Starts or updates a successor while the rendition's node is draining or detached.
   void RequestHandover();
-  // Returns whether a successor may take a slot now. In a shortage, recordings get a head start.
+  // Returns whether a successor may take a slot now. In a shortage, recordings get a head start. A recording
+  // waits one refresh for a host that has only lost etcd.
   bool AdmitHandover(bool has_free_slot);
   void HandleHandoverResponse(NodeId node_id, const Result<StartRenditionResponse>& response);
   void HandleResponse(const Result<StartRenditionResponse>& response);

@@ -1,1 +1,2 @@
-ronde_add_module(call_state DEPENDS ronde_call_protocol ronde_recording_catalog TEST_DEPENDS ronde_fake_cluster)
+ronde_add_module(call_state DEPENDS ronde_call_protocol ronde_recording_catalog
+                 TEST_DEPENDS ronde_fake_cluster)
