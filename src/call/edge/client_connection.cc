@@ -109,9 +109,13 @@ Status ClientConnection::Join(const JoinRequest& join) {
   if (!admission) return admission.GetError();
   admission_ = *std::move(admission);
   if (!join.allows_redirect || join.resume || context.placement != PlacementStrategy::kTogether) {
-    if (context.membership.IsUnschedulable(context.membership.GetSelf().identity.id))
-      return Error{ErrorCode::kUnavailable, "this node is draining or cannot reach etcd: try another node"};
-    return AdmitLoad(join);
+    const NodeId self = context.membership.GetSelf().identity.id;
+    if (!context.membership.IsUnschedulable(self)) return AdmitLoad(join);
+    const Error error{ErrorCode::kUnavailable,
+                      "this node is draining or cannot reach etcd: try another node"};
+    const NodeRecord* node = context.membership.FindNode(self);
+    return join.resume || (node != nullptr && node->IsDraining()) ? error
+                                                                  : MakeControlPlaneError(error.message);
   }
   is_joining_ = true;
   RequestPlacement(context.messenger, context.membership,
