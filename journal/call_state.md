@@ -37,6 +37,18 @@ return) or was lost (5 s). The same doubt exists for a leave that a paused node 
 **A meeting that nobody resumes ends at the takeover.** The end of the last segment is closer to the truth in a plain crash, by about a second. But it would
 cut off speech and unmarked time when the composite had failed earlier.
 
+## Cost
+
+`peak_mix` on 32 cores, three runs of each commit, alternating. Every run passed the quality gate.
+
+| | bfccc170 | 48b80c4d |
+|---|---|---|
+| Join p50, ms | 277 | 289 |
+| Join p99, ms | 668 (663 to 694) | 667 (661 to 668) |
+| Participants per core | 83.2 (83.1 to 83.4) | 83.1 (82.9 to 83.2) |
+
+The commit adds 12 ms to the median, and does not show in the tail.
+
 ## Wrong guesses
 
 - *The join binds the recording, and that is all.* A join that is committed while its client is refused, as in an election, bound the waiting recording to a

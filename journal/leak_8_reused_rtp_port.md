@@ -33,3 +33,7 @@ Under the changed history, `OverloadTest.ThreeTimesTheCpuLeavesAdmittedCallsServ
 
 **Cost.** 32 sockets per node with SIP. Beyond 16 media sections in 450 ms on one node, an answer waits up to 450 ms. A device behind NAT that changes its port and its SSRC
 without a re-INVITE is not heard until the node's own re-INVITE, after 30 s.
+
+**The quarantine was a denial of service.** A model tester dialled the entry screen without a secret and vanished. Each such caller set two pairs aside for a day, so ten of them
+filled a range of 20 pairs, and the idle node refused every room, also after a restart. The ports of a caller that never joined a call are now released when its session ends.
+Such a caller is kept apart from the port's next room only while it still sends, as in 0.2.1.

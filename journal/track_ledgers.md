@@ -59,3 +59,10 @@ were missing, each under a marker.
 
 **Open.** Speech in the first 0.5 s before a recording's first frame is saved but not played. A speaker whose delay lasts over 5 s, or from the first packet, plays late until
 a pause. A step of the cluster clock [shifts later tracks](issues_beyond_the_fault_model.md).
+
+## Open: an edge without a ledger (TRACK-1)
+
+Only a track ledger can carry a marker, and an edge opens its ledger at its first packet. A model tester let a participant first speak during an outage of etcd, and then killed
+or stopped its node: 6 s that the others had heard were missing, and the health was `ok`. A pause of 2 s at the recording's start does the same.
+Opening the ledger when a microphone is declared would narrow the window, but not for a resume onto a new edge. The whole kind needs the controller: when it drops a revoked edge
+with a microphone, and the record has no ledger of that incarnation, it appends an empty recovered one. Neither was built.

@@ -42,3 +42,8 @@ All 960,000 events arrived in order, and none twice. The outage wrote 318 pages,
 - 256 watches would have doubled the idle messages of a small cluster, so up to 16 nodes watch 16 prefixes.
 
 The limit per call rose from 20,000 to 200,000, because the end of a call of 50,000 would otherwise lose events with a healthy receiver.
+
+## Open: pages in a restore (RESTORE-1)
+
+A page's files are removed as soon as it is delivered or rewritten, so a backup can list a page that no longer exists. A model tester saw 515 delivered events counted as lost.
+Keeping replaced pages for as long as a backup is valid, as the catalog does, would keep a key for each: a draining backlog can rewrite one page per shard every 30 s.

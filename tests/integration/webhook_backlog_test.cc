@@ -4,6 +4,7 @@
 
 #include "call/state/call_keys.h"
 #include "recording/catalog/catalog_format.h"
+#include "testing/known_issue.h"
 #include "testing/simulated_io/seed_count_test_support.h"
 #include "tests/integration/api_test_support.h"
 
@@ -138,6 +139,19 @@ TEST_F(WebhookBacklogTest, PagesOfABackupAreDeliveredAfterItsRestore) {
   CompleteCatalog();
   DeliverBacklog();
   ExpectEveryEvent();
+}
+
+TEST_F(WebhookBacklogTest, PageThatWasDeliveredSinceTheBackupIsNotLostInItsRestore) {
+  for (int index = 0; index < 20; ++index) AddEntry("call", 100);
+  world_.RunFor(3s);
+  const auto snapshot = world_.GetMetadataService().TakeSnapshot();
+  DeliverBacklog();
+  ExpectEveryEvent();
+  cluster_.RestoreBackup(snapshot);
+  world_.RunFor(10s);
+  CompleteCatalog();
+  DeliverBacklog();
+  ExpectKnownIssue("RESTORE-1", SumCounters("webhook_events_lost") == 0);
 }
 
 TEST_F(WebhookBacklogTest, CallWithUnreadableEntryBlocksNoOtherOfItsPage) {
