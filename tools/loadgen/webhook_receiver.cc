@@ -6,6 +6,7 @@ namespace ronde::tools {
 
 void WebhookReceiver::HandleRequest(HttpRequest request, HttpResponder responder) {
   const RunTime now = clock_.GetNow();
+  last_request_time_ = now;
   std::optional<WebhookFailure> failure;
   for (const WebhookOutage& outage : history_.plan.workload.webhook_receiver->outages) {
     if (outage.time <= now && now < outage.time + outage.duration) failure = outage.failure;
@@ -15,13 +16,12 @@ void WebhookReceiver::HandleRequest(HttpRequest request, HttpResponder responder
   std::ignore = ReadJson(request.body, [&](const boost::json::value& body) {
     for (const boost::json::value& event : GetArray(body, "events")) {
       const std::string id = GetString(event, "id");
-      if (processed_ids_.contains(id)) continue;
-      if (!is_processed) {
-        refused_ids_.insert(id);
-        continue;
+      if (failure) {
+        unacknowledged_ids_.insert(id);
+      } else {
+        unacknowledged_ids_.erase(id);
       }
-      refused_ids_.erase(id);
-      processed_ids_.insert(id);
+      if (!is_processed || !processed_ids_.insert(id).second) continue;
       const std::string type = GetString(event, "type");
       if (type.ends_with(".started") || type.ends_with(".joined")) ++open_count_;
       if (type.ends_with(".ended") || type.ends_with(".stopped") || type.ends_with(".left")) --open_count_;

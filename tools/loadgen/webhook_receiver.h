@@ -17,14 +17,17 @@ class WebhookReceiver final : public HttpService {
   void HandleRequest(HttpRequest request, HttpResponder responder) override;
   void AcceptWebSocket(std::string_view, std::unique_ptr<WebSocket>) override {}
 
-  // True if each event that opens something has its closing event, and no refused event is missing.
-  bool IsSettled() const { return open_count_ <= 0 && refused_ids_.empty(); }
+  // True if each event that opens something has its closing event, and none waits behind a failed request.
+  bool IsSettled() const {
+    return open_count_ <= 0 && unacknowledged_ids_.empty() && clock_.GetNow() > last_request_time_ + 200ms;
+  }
 
  private:
   const RunClock& clock_;
   RunHistory& history_;
   std::set<std::string> processed_ids_;
-  std::set<std::string> refused_ids_;
+  std::set<std::string> unacknowledged_ids_;
+  RunTime last_request_time_{};
   int64_t open_count_ = 0;
   std::vector<HttpResponder> hung_responders_;
 };
