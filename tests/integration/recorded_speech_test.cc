@@ -303,13 +303,18 @@ TEST_P(SpeechWithoutEncoderTest, HasEachWordDespiteStalledUplinks) {
 }
 
 TEST_P(SpeechWithoutEncoderTest, MarksWordsThatExceedTheRateLimitAfterALongStall) {
-  speakers_.front().stall_end_time = client_host_.GetNow() + 7s;
+  const WallTime stall_time = client_host_.GetWallTime();
+  speakers_.front().stall_end_time = client_host_.GetNow() + 12s;
   world_.RunFor(20s);
   RequestJson("POST", path_ + "/stop");
   world_.RunFor(3s);
   const json::value timeline = RequestJson("GET", path_);
   ASSERT_EQ(timeline.at("speech_gaps").as_array().size(), 1) << timeline.at("speech_gaps");
-  EXPECT_EQ(timeline.at_pointer("/speech_gaps/0/reason"), "not_saved");
+  const json::value& gap = timeline.at_pointer("/speech_gaps/0");
+  EXPECT_EQ(gap.at("reason"), "not_saved");
+  // The limit admits the first 5 s of the backlog.
+  EXPECT_LE(WallTime(TimeDelta(gap.at("start_us").as_int64())), stall_time + 5200ms);
+  EXPECT_GE(WallTime(TimeDelta(gap.at("end_us").as_int64())), stall_time + 12s);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SpeechWithoutEncoderTest, testing::Values(1));

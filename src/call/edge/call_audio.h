@@ -36,8 +36,8 @@ class CallAudio {
   // `AudioIngress`.
   void PublishPacket(const std::string& identity, const std::shared_ptr<Frame>& packet);
   // Call for an admitted microphone's packet that the edge discards.
-  void MarkDroppedPacket() {
-    if (speech_sink_) speech_sink_->MarkDroppedPacket();
+  void MarkDroppedPacket(const Frame& packet) {
+    if (speech_sink_) speech_sink_->MarkDroppedPacket(packet);
   }
   // The listener gets the other participants' audio on its audio receive slots until it is unregistered.
   // With a single slot it gets a mix, in the codec of the slot's first format.

@@ -270,22 +270,23 @@ void ParticipantSession::HandleFrame(const ReceivedFrame& received) {
   const auto entry = sources_by_track_.find(received.track_index);
   if (entry == sources_by_track_.end() || !IsPublished(entry->second)) return;
   const Source& source = entry->second;
+  received.frame->participant_id = participant_.id;
+  received.frame->position.generation = participant_.generation;
   // An isolated node cannot learn of a removal or a mute, which the cluster confirms without it.
   if (DetectIsolation() || is_handover_pending_ || access_ == Access::kEvicted) {
     if (source.video_ingress)
       source.video_ingress->HandleUnpublishedFrame(received.layer_index, *received.frame);
     if (source.audio_ingress && !is_handover_pending_ && access_ == Access::kAdmitted)
-      call_.GetAudio().MarkDroppedPacket();
+      call_.GetAudio().MarkDroppedPacket(*received.frame);
     return;
   }
   if (!frame_limiter_.AdmitFrame(received.frame->payload.size(), context_.scheduler.GetNow())) {
-    if (source.audio_ingress && access_ == Access::kAdmitted) call_.GetAudio().MarkDroppedPacket();
+    if (source.audio_ingress && access_ == Access::kAdmitted)
+      call_.GetAudio().MarkDroppedPacket(*received.frame);
     return context_.counters.Increment("edge_rate_limited_frames");
   }
   if (source.kind != SourceKind::kScreen) DetectInterruption(received.arrival_time);
   if (source.audio_ingress) last_audio_time_ = received.arrival_time;
-  received.frame->participant_id = participant_.id;
-  received.frame->position.generation = participant_.generation;
   // A sender has no ownership record, so its connection generation serves as its streams' epoch.
   received.frame->epoch = Epoch{participant_.generation};
   received_bytes_ += std::ssize(received.frame->payload);
@@ -300,7 +301,7 @@ void ParticipantSession::HandleFrame(const ReceivedFrame& received) {
     // Unlike video, audio reaches listeners before the controller has listed its source.
     if (!source.audio_ingress->AddPacket(received.frame, !received.lacks_audio_level,
                                          received.lost_packet_count))
-      call_.GetAudio().MarkDroppedPacket();
+      call_.GetAudio().MarkDroppedPacket(*received.frame);
   }
 }
 

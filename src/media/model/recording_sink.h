@@ -46,7 +46,7 @@ class SpeechSink {
   virtual void WritePacket(const std::string& identity, const FramePointer& packet, bool is_selected) = 0;
   // The edge has discarded a packet: it is above a rate limit, or the edge cannot tell whether its speaker is
   // muted.
-  virtual void MarkDroppedPacket() = 0;
+  virtual void MarkDroppedPacket(const Frame& packet) = 0;
 };
 
 }  // namespace ronde

@@ -42,7 +42,7 @@ void TrackAssembler::AddPacket(const std::string& identity, const FramePointer& 
   Speaker& speaker = speakers_[{packet->participant_id, packet->position.generation}];
   if (speaker.identity.empty()) speaker.identity = identity;
   if (speaker.arrivals.size() == kMaxArrivalCount) {
-    MarkDroppedPacket(speaker.arrivals.front().time);
+    MarkDroppedPacket(*speaker.arrivals.front().packet, speaker.arrivals.front().time);
     RemoveFirstArrival(speaker);
   }
   const CaptureTime capture_time = packet->position.capture_time;
@@ -56,13 +56,21 @@ void TrackAssembler::AddPacket(const std::string& identity, const FramePointer& 
   speaker.last_arrival_time = now;
 }
 
+void TrackAssembler::MarkDroppedPacket(const Frame& packet, CaptureTime arrival_time) {
+  drop_time_ = std::max(drop_time_, arrival_time);
+  const auto speaker = speakers_.find({packet.participant_id, packet.position.generation});
+  if (speaker != speakers_.end() && speaker->second.transit_time)
+    drop_start_time_ =
+        std::min(drop_start_time_, packet.position.capture_time + *speaker->second.transit_time);
+}
+
 Segment TrackAssembler::CutSegment(CaptureTime min_time, CaptureTime now, bool is_last,
                                    std::vector<std::string>& identities) {
   std::erase_if(speakers_, [&](const auto& entry) {
     return entry.second.arrivals.empty() && now - entry.second.last_arrival_time > kSpeakerLifetime;
   });
   SpeechTracks tracks;
-  CaptureTime start_time = now;
+  CaptureTime start_time = std::min(now, std::exchange(drop_start_time_, CaptureTime::max()));
   for (auto& [key, speaker] : speakers_) {
     PlaceArrivals(speaker, min_time, now, is_last, tracks);
     if (is_last) continue;

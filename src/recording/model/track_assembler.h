@@ -15,7 +15,8 @@ class TrackAssembler {
  public:
   // Takes every packet of a speaker in order. One that is not `is_selected` is saved only as part of speech.
   void AddPacket(const std::string& identity, const FramePointer& packet, bool is_selected, CaptureTime now);
-  void MarkDroppedPacket(CaptureTime arrival_time) { drop_time_ = std::max(drop_time_, arrival_time); }
+  // The next segment reports the loss, and starts no later than `packet` would have played.
+  void MarkDroppedPacket(const Frame& packet, CaptureTime arrival_time);
   // True if a packet at the speech level is waiting.
   bool HasSpeech() const { return speech_packet_count_ > 0; }
   // Returns the packets whose time is known, except those before `min_time`. With `is_last`, those are all.
@@ -63,6 +64,8 @@ class TrackAssembler {
   size_t speech_packet_count_ = 0;
   // The arrival time of the last packet that was dropped since the last segment.
   CaptureTime drop_time_ = CaptureTime::min();
+  // When the earliest of those packets was due.
+  CaptureTime drop_start_time_ = CaptureTime::max();
 };
 
 }  // namespace ronde

@@ -67,6 +67,7 @@ CaptureTime AddTrackLedger(const RecordingRecord& record, uint32_t number, const
   const auto add_gap = [&](CaptureTime start_time, CaptureTime end_time, GapReason reason) {
     end_time = std::min(end_time, limit);
     if (!gaps.empty() && gaps.back().reason == reason && start_time <= gaps.back().end_time) {
+      gaps.back().start_time = std::min(gaps.back().start_time, start_time);
       gaps.back().end_time = std::max(gaps.back().end_time, end_time);
     } else if (start_time < end_time) {
       gaps.push_back({start_time, end_time, reason, ledger.writer.id});
@@ -80,7 +81,8 @@ CaptureTime AddTrackLedger(const RecordingRecord& record, uint32_t number, const
   CaptureTime listed_time = saved_time;
   CaptureTime speech_end_time;
   for (const TrackEntry& entry : entries) {
-    if (entry.follows_dropped_packets) add_gap(saved_time, entry.end_time, GapReason::kNotSaved);
+    if (entry.follows_dropped_packets)
+      add_gap(std::min(saved_time, entry.start_time), entry.end_time, GapReason::kNotSaved);
     if (entry.fault) add_gap(entry.start_time, entry.end_time, *entry.fault);
     if (entry.fault == GapReason::kUnreachable) ++timeline.unreachable_segment_count;
     if (!entry.fault) timeline.track_segment_indexes.push_back(index);

@@ -46,8 +46,8 @@ void TrackRecorder::WritePacket(const std::string& identity, const FramePointer&
   if (session_->recording_id && !session_->has_started) StartSession();
 }
 
-void TrackRecorder::MarkDroppedPacket() {
-  if (session_ && session_->first_packet_time) session_->assembler.MarkDroppedPacket(GetNow());
+void TrackRecorder::MarkDroppedPacket(const Frame& packet) {
+  if (session_ && session_->first_packet_time) session_->assembler.MarkDroppedPacket(packet, GetNow());
 }
 
 CaptureTime TrackRecorder::GetNow() const {

@@ -18,7 +18,7 @@ class TrackRecorder : public SpeechSink {
 
   void SetRecording(const std::optional<std::string>& recording_id) override;
   void WritePacket(const std::string& identity, const FramePointer& packet, bool is_selected) override;
-  void MarkDroppedPacket() override;
+  void MarkDroppedPacket(const Frame& packet) override;
 
  private:
   // The packets for one recording, or for one that is not known yet.
