@@ -61,6 +61,8 @@ The commit adds 12 ms to the median, and does not show in the tail.
 - *Every timed-out session resumes by a commit.* That refused resumes during an outage for no gain. Only a return to a call that records a later meeting waits now.
 - *A report of any session binds a waiting recording.* For a timed-out session that preceded its own `ResumeSession`, which then looked like a stranger's join,
   and the recording stopped empty. Found by a model tester on real processes.
+- *Waiting joins need a wide spread.* With delays of up to five retry times, a client entered 3.5 s after etcd's return, since a controller can need 1.4 s to notice it.
+  With three, the longest of 24 simulated outages was 2.7 s.
 - *An idle edge has no state.* It keeps the last one while it repeats a departure, and admitted a participant under a state that named an ended recording.
 
 ## What remains

@@ -21,7 +21,7 @@ inline constexpr int kMaxLostSessionRetryIndex = 4;
 // By the number of unanswered joins, so that a slow link succeeds too.
 inline constexpr BackoffPolicy kJoinTimeouts{1s, 4s};
 // In units of the node's retry time. It spreads the joins that have waited through an outage.
-inline constexpr int kMaxJoinRetrySpread = 4;
+inline constexpr int kMaxJoinRetrySpread = 2;
 
 // Why a join or a session has ended.
 struct SessionFailure {

@@ -25,7 +25,7 @@ import { TransportFallback } from "./transport_fallback.js";
 
 const FIRST_JOIN_TIMEOUT_MS = 10_000;
 // In units of the node's retry time. It spreads the joins that have waited through an outage.
-const MAX_JOIN_RETRY_SPREAD = 4;
+const MAX_JOIN_RETRY_SPREAD = 2;
 const REDIRECT_TIMEOUT_MS = 2000;
 const MIN_HANDOVER_TIMEOUT_MS = 1000;
 // DNS, TCP, TLS and the WebSocket upgrade take up to five.
