@@ -181,5 +181,6 @@ expected a waiting recording to be active again (KeepsStartOf..., KeepsStartWhos
 - A refused takeover of a room replaces the identity's earlier session.
 - 30% of the random seeds have only scripted calls, and no media.
 - The expected failures in `tests/faults/known_issues` got new seeds, so that each still shows its issue. SIM-10's workload showed in none of 500 seeds.
+- The expected failure of 3.9 searches from seed 82 instead of 1. It shows in none of the first 60 seeds any more, but in 82 and 157.
 - One assertion of `OverloadTest.ThreeTimesTheCpuLeavesAdmittedCallsServed` ([SIM-4](sim_4_late_refusal.md)) and `substitute_after_slight_loss.toml` ([5.6](known_5_6_room_without_slot.md)) passed in 0.2.1,
   and are expected failures now. Both fail for other seeds of 0.2.1 at about the same rate.
