@@ -43,7 +43,11 @@ All 960,000 events arrived in order, and none twice. The outage wrote 318 pages,
 
 The limit per call rose from 20,000 to 200,000, because the end of a call of 50,000 would otherwise lose events with a healthy receiver.
 
-## Open: pages in a restore (RESTORE-1)
+## Pages in a restore (RESTORE-1)
 
-A page's files are removed as soon as it is delivered or rewritten, so a backup can list a page that no longer exists. A model tester saw 515 delivered events counted as lost.
-Keeping replaced pages for as long as a backup is valid, as the catalog does, would keep a key for each: a draining backlog can rewrite one page per shard every 30 s.
+A page's files were removed as soon as it was delivered or rewritten, so a backup could list a page that no longer existed. A model tester saw 515 delivered events counted as lost,
+and a rewritten page also took its undelivered events with it.
+
+Replaced pages now stay for as long as a backup is valid, as the catalog's do. That was first rejected because it keeps a key for each page, and a draining backlog can rewrite one page per shard
+every 30 s. The objection was wrong: the deleted page's tombstone kept the same key, and both move to the catalog's archive after a day. The real cost is disk space, on three nodes for 30 days: in the
+measurement above, about twice the backlog. Searching the disks for a lost page's successor would cost no space, but adds a recovery rule, and cannot tell a delivered page from a lost one.

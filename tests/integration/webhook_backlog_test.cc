@@ -4,7 +4,6 @@
 
 #include "call/state/call_keys.h"
 #include "recording/catalog/catalog_format.h"
-#include "testing/known_issue.h"
 #include "testing/simulated_io/seed_count_test_support.h"
 #include "tests/integration/api_test_support.h"
 
@@ -65,6 +64,20 @@ class WebhookBacklogTest : public ApiTest {
   json::value GetPendingCount() {
     return RequestJson("GET", "/v1/cluster").at_pointer("/load/pending_webhook_count");
   }
+  int CountDisksWithPages() {
+    int disk_count = 0;
+    for (int index = 0; index < node_count_; ++index) {
+      disk_count +=
+          std::ranges::any_of(cluster_.GetNodeHost(index).GetDisk().TakeSnapshot(),
+                              [](const auto& file) { return file.first.starts_with(kArchiveCallId); });
+    }
+    return disk_count;
+  }
+  void AdvanceClusterClock(TimeDelta duration) {
+    for (int index = 0; index < 5; ++index)
+      world_.FindHost(*SocketAddress::Parse(fmt::format("10.0.0.{}:1", index + 2)))->StepWallClock(duration);
+    world_.RunFor(60s);
+  }
   void DeliverBacklog() {
     get_receiver_status_ = [] { return 200; };
     world_.RunFor(70s);
@@ -113,10 +126,16 @@ TEST_F(WebhookBacklogTest, LeavesEtcdAndOutlastsAllNodesAndTwoDisks) {
   DeliverBacklog();
   ExpectEveryEvent();
   EXPECT_EQ(repeated_event_count_, 0);
-  for (int index = 0; index < kNodeCount; ++index) {
-    for (const auto& [name, data] : cluster_.GetNodeHost(index).GetDisk().TakeSnapshot())
-      EXPECT_FALSE(name.starts_with(kArchiveCallId)) << name;
-  }
+}
+
+TEST_F(WebhookBacklogTest, DeliveredPageIsDeletedOnceNoValidBackupListsIt) {
+  for (int index = 0; index < 20; ++index) AddEntry("call", 100);
+  world_.RunFor(3s);
+  DeliverBacklog();
+  AdvanceClusterClock(kMaxBackupAge - 1h);
+  EXPECT_EQ(CountDisksWithPages(), 3);
+  AdvanceClusterClock(1h);
+  EXPECT_EQ(CountDisksWithPages(), 0);
 }
 
 TEST_F(WebhookBacklogTest, ExceedsAMessageInEtcdWhileTooFewNodesCanStoreAPage) {
@@ -151,7 +170,23 @@ TEST_F(WebhookBacklogTest, PageThatWasDeliveredSinceTheBackupIsNotLostInItsResto
   world_.RunFor(10s);
   CompleteCatalog();
   DeliverBacklog();
-  ExpectKnownIssue("RESTORE-1", SumCounters("webhook_events_lost") == 0);
+  ExpectEveryEvent();
+  EXPECT_EQ(repeated_event_count_, 2000);
+}
+
+TEST_F(WebhookBacklogTest, PageThatWasRewrittenSinceTheBackupKeepsItsWaitingEventsInItsRestore) {
+  for (int index = 0; index < 20; ++index) AddEntry("call", 100);
+  world_.RunFor(3s);
+  const auto snapshot = world_.GetMetadataService().TakeSnapshot();
+  get_receiver_status_ = [this] { return events_.size() < 500 ? 200 : 503; };
+  world_.RunFor(60s);
+  ASSERT_EQ(SumCounters("webhook_pages_written"), 2);
+  ASSERT_LT(events_.size(), 2000);
+  cluster_.RestoreBackup(snapshot);
+  world_.RunFor(10s);
+  CompleteCatalog();
+  DeliverBacklog();
+  ExpectEveryEvent();
 }
 
 TEST_F(WebhookBacklogTest, CallWithUnreadableEntryBlocksNoOtherOfItsPage) {

@@ -115,7 +115,6 @@ Task<Result<Revision>> ExchangePages(RecordingContext& context, std::string inde
                                      std::set<RecordingId> old_ids, ArchivePage content,
                                      std::string index_value) {
   MetadataTransaction transaction;
-  std::vector<StoredRecording> old_pages;
   for (const RecordingId& page_id : old_ids) {
     transaction.conditions.push_back({index_prefix + page_id, 0, MetadataCondition::Comparison::kNotEqual});
     transaction.writes.push_back({index_prefix + page_id});
@@ -123,8 +122,7 @@ Task<Result<Revision>> ExchangePages(RecordingContext& context, std::string inde
     if (!page && page.GetError().code == ErrorCode::kUnavailable) co_return page.GetError();
     if (!page) continue;
     page->record.stop_time = context.scheduler.GetWallTime();
-    page->record.MarkDeleted(*page->record.stop_time);
-    AddRecordWrite(old_pages.emplace_back(*page), transaction);
+    AddRecordWrite(*page, transaction);
   }
   std::optional<StoredRecording> new_page;
   if (!content.empty()) {
@@ -134,10 +132,9 @@ Task<Result<Revision>> ExchangePages(RecordingContext& context, std::string inde
     AddRecordWrite(new_page.emplace(*page), transaction);
   }
   const Result<Revision> revision = co_await CommitTransaction(context, transaction);
-  // The replicas read the records, so they also learn the outcome of a transaction that has failed.
-  if (new_page) old_pages.push_back(*new_page);
-  for (const StoredRecording& page : old_pages)
-    context.messenger.SendToMany(page.record.storage_nodes, CheckRecordingMessage{page.id});
+  // The replicas read the record, so they also learn the outcome of a transaction that has failed.
+  if (new_page)
+    context.messenger.SendToMany(new_page->record.storage_nodes, CheckRecordingMessage{new_page->id});
   co_return revision;
 }
 

@@ -15,8 +15,9 @@ Task<Status> EraseRecordKeys(RecordingContext& context, std::vector<StoredRecord
 
 // Pages also serve other modules, which list them under their own keys "<index_prefix><page ID>".
 //
-// Deletes the pages `old_ids` and their keys, and stores `content` with `index_value` unless it is empty. It
-// is atomic, and fails if one of `old_ids` is no longer listed.
+// Deletes the keys of the pages `old_ids`, and stores `content` with `index_value` unless it is empty. It is
+// atomic, and fails if one of `old_ids` is no longer listed. A backup may list the old pages, so their files
+// stay for `kMaxBackupAge`.
 Task<Result<Revision>> ExchangePages(RecordingContext& context, std::string index_prefix,
                                      std::set<RecordingId> old_ids, ArchivePage content,
                                      std::string index_value);
