@@ -34,13 +34,14 @@ class SimulatedWorkerPool : public WorkerPool, public CpuBurner {
 WorkerPool& SimulatedHost::GetWorkerPool() { return *worker_pool_; }
 CpuBurner& SimulatedHost::GetCpuBurner() { return *worker_pool_; }
 
-SimulatedHost::SimulatedHost(SimulatedWorld& world, Shard& shard, uint32_t index)
+SimulatedHost::SimulatedHost(SimulatedWorld& world, Shard& shard, uint32_t index,
+                             SimulatedMetadataService& metadata_service)
     : world_(world),
       shard_(shard),
       index_(index),
       random_source_(world.GetRandomSource().GenerateInteger()),
       disk_(*this, shard.GetRandomSource()),
-      metadata_store_(world.GetMetadataService().CreateClient(*this)),
+      metadata_store_(metadata_service.CreateClient(*this)),
       worker_pool_(std::make_shared<SimulatedWorkerPool>(*this)) {}
 
 WallTime SimulatedHost::GetWallTime() const {

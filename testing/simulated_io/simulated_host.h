@@ -14,6 +14,7 @@
 
 namespace ronde::simulation {
 
+class SimulatedMetadataService;
 class SimulatedWorkerPool;
 class SimulatedWorld;
 
@@ -23,7 +24,8 @@ class SimulatedHost : public Scheduler, public ClientNetwork {
   static constexpr uint32_t kFirstIp = 0x0a000001;
 
   // Use `SimulatedWorld::AddHost`.
-  SimulatedHost(SimulatedWorld& world, Shard& shard, uint32_t index);
+  SimulatedHost(SimulatedWorld& world, Shard& shard, uint32_t index,
+                SimulatedMetadataService& metadata_service);
 
   Timestamp GetNow() const override { return shard_.GetEventQueue().GetNow(); }
   WallTime GetWallTime() const override;

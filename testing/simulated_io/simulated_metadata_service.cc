@@ -71,7 +71,7 @@ class SimulatedMetadataService::Client : public BatchMetadataStore {
     if (!service_.IsConnected(host_)) return;
 
     RandomSource& random = host_.GetShard().GetRandomSource();
-    TimeDelta delay = service_.GenerateLatency(random);
+    TimeDelta delay = service_.GenerateLatency(host_, random);
     std::weak_ptr<Request> weak_request = request;
     if (service_.are_responses_lost_) weak_request.reset();
     if (random.GenerateBoolean(service_.unknown_outcome_probability_)) {
@@ -82,7 +82,7 @@ class SimulatedMetadataService::Client : public BatchMetadataStore {
     }
     SendToService(delay, [this, transactions = std::move(transactions), weak_request]() mutable {
       if (!service_.is_available_) return;
-      const Timestamp apply_time = service_.QueueBatch(transactions);
+      const Timestamp apply_time = service_.QueueBatch(transactions) + service_.quorum_delay_;
       service_.world_.GetEventQueue().ScheduleTask(
           apply_time, [this, transactions = std::move(transactions), weak_request] {
             ServeBatch(transactions, weak_request);
@@ -122,12 +122,13 @@ class SimulatedMetadataService::Client : public BatchMetadataStore {
     if (!service_.is_available_) return;
     Result<std::vector<MetadataResponse>> response = service_.ApplyBatch(transactions);
     if (!service_.IsConnected(host_)) return;
-    host_.ScheduleTask(service_.GenerateArrivalTime(), [this, weak_request, response = std::move(response)] {
-      const std::shared_ptr<Request> request = weak_request.lock();
-      if (request == nullptr) return;
-      host_.CancelTask(request->timeout_task_id);
-      request->callback(response);
-    });
+    host_.ScheduleTask(service_.GenerateArrivalTime(host_),
+                       [this, weak_request, response = std::move(response)] {
+                         const std::shared_ptr<Request> request = weak_request.lock();
+                         if (request == nullptr) return;
+                         host_.CancelTask(request->timeout_task_id);
+                         request->callback(response);
+                       });
   }
 
   SimulatedMetadataService& service_;
@@ -138,6 +139,15 @@ class SimulatedMetadataService::Client : public BatchMetadataStore {
 void SimulatedMetadataService::SetLatency(TimeDelta latency, TimeDelta jitter) {
   latency_ = latency;
   jitter_ = jitter;
+}
+
+void SimulatedMetadataService::SetHostDelay(const SimulatedHost& host, TimeDelta delay) {
+  delays_by_ip_[host.GetIp()] = delay;
+}
+
+TimeDelta SimulatedMetadataService::GenerateLatency(const SimulatedHost& host, RandomSource& random) const {
+  const auto delay = delays_by_ip_.find(host.GetIp());
+  return latency_ + (delay == delays_by_ip_.end() ? 0us : delay->second) + random.GenerateDelay(jitter_);
 }
 
 void SimulatedMetadataService::SetAvailable(bool is_available) {
@@ -156,12 +166,11 @@ void SimulatedMetadataService::RestoreSnapshot(const Snapshot& snapshot) {
 }
 
 void SimulatedMetadataService::SetReachable(const SimulatedHost& host, bool is_reachable) {
-  if (is_reachable) {
-    unreachable_ips_.erase(host.GetIp());
-  } else {
+  if (!is_reachable) {
     unreachable_ips_.insert(host.GetIp());
+  } else if (unreachable_ips_.erase(host.GetIp()) > 0) {
+    SendMissingSnapshots();
   }
-  SendMissingSnapshots();
 }
 
 void SimulatedMetadataService::SetWatchesStalled(const SimulatedHost& host, bool is_stalled) {
@@ -293,8 +302,8 @@ Timestamp SimulatedMetadataService::AddSnapshotWork(size_t key_count) {
   return std::max(time, AddWork(kRequestCost + kReturnedKeyCost * key_count));
 }
 
-Timestamp SimulatedMetadataService::GenerateArrivalTime() {
-  return world_.GetNow() + GenerateLatency(world_.GetRandomSource());
+Timestamp SimulatedMetadataService::GenerateArrivalTime(const SimulatedHost& host) {
+  return world_.GetNow() + GenerateLatency(host, world_.GetRandomSource());
 }
 
 void SimulatedMetadataService::ApplyWrites(const std::vector<MetadataWrite>& writes) {
@@ -335,7 +344,7 @@ void SimulatedMetadataService::SendChanges(Watch& watch, MetadataChanges changes
                                   ? AddSnapshotWork(event_count)
                                   : AddWork(kWatchMessageCost + kWatchEventCost * event_count);
   watch.last_delivery_time =
-      std::max(watch.last_delivery_time, GenerateArrivalTime() + (send_time - world_.GetNow()));
+      std::max(watch.last_delivery_time, GenerateArrivalTime(*watch.host) + (send_time - world_.GetNow()));
   watch.host->ScheduleTask(watch.last_delivery_time,
                            [weak_callback = watch.callback, changes = std::move(changes)] {
                              if (const auto callback = weak_callback.lock()) (*callback)(changes);

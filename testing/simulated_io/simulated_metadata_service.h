@@ -13,7 +13,7 @@ namespace ronde::simulation {
 class SimulatedHost;
 class SimulatedWorld;
 
-// The etcd cluster that all hosts share through `SimulatedHost::GetMetadataStore`. Its faults are
+// An etcd cluster that hosts share, usually through `SimulatedHost::GetMetadataStore`. Its faults are
 // independent of those of the network. It runs on the serial shard.
 class SimulatedMetadataService {
  public:
@@ -43,6 +43,10 @@ class SimulatedMetadataService {
 
   // A request, a response and a watch event each take `latency` plus up to `jitter`. The default is 1 ms.
   void SetLatency(TimeDelta latency, TimeDelta jitter = {});
+  // For members in several regions: the host's distance to the leader, and the leader's round trip to a
+  // majority.
+  void SetHostDelay(const SimulatedHost& host, TimeDelta delay);
+  void SetQuorumDelay(TimeDelta delay) { quorum_delay_ = delay; }
   // During an outage transactions time out and watches stall. A watch of a prefix that missed changes gets a
   // snapshot.
   void SetAvailable(bool is_available);
@@ -89,7 +93,7 @@ class SimulatedMetadataService {
 
   bool IsConnected(const SimulatedHost& host) const;
   bool CanDeliverChanges(const SimulatedHost& host) const;
-  TimeDelta GenerateLatency(RandomSource& random) const { return latency_ + random.GenerateDelay(jitter_); }
+  TimeDelta GenerateLatency(const SimulatedHost& host, RandomSource& random) const;
   // Returns when the batch, which arrives now, is applied.
   Timestamp QueueBatch(const std::vector<MetadataTransaction>& transactions);
   // Returns when etcd has done this work, which starts now.
@@ -99,7 +103,7 @@ class SimulatedMetadataService {
   bool CheckConditions(const std::vector<MetadataCondition>& conditions) const;
   size_t CountKeys(const MetadataRange& range) const;
   // Returns when a message that the service sends now arrives.
-  Timestamp GenerateArrivalTime();
+  Timestamp GenerateArrivalTime(const SimulatedHost& host);
   void ApplyWrites(const std::vector<MetadataWrite>& writes);
   void SendChanges(Watch& watch, MetadataChanges changes);
   void SendMissingSnapshots();
@@ -107,6 +111,8 @@ class SimulatedMetadataService {
   SimulatedWorld& world_;
   TimeDelta latency_ = 1ms;
   TimeDelta jitter_{};
+  TimeDelta quorum_delay_{};
+  std::map<uint32_t, TimeDelta> delays_by_ip_;
   bool is_available_ = true;
   bool is_full_ = false;
   std::optional<std::string> alarm_key_;

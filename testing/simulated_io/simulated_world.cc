@@ -16,7 +16,9 @@ std::vector<Shard*> InterleaveShards(std::deque<Shard>& shards, size_t thread_co
 }  // namespace
 
 SimulatedWorld::SimulatedWorld(uint64_t seed, std::optional<size_t> thread_count)
-    : thread_count_(thread_count), serial_shard_(0, seed), network_(*this), metadata_service_(*this) {}
+    : thread_count_(thread_count), serial_shard_(0, seed), network_(*this) {
+  AddMetadataService();
+}
 
 // The destructor of a task can send a task to another shard.
 SimulatedWorld::~SimulatedWorld() {
@@ -30,17 +32,17 @@ SimulatedWorld::~SimulatedWorld() {
   }
 }
 
-SimulatedHost& SimulatedWorld::AddHost() {
-  if (!IsSharded()) return AddSerialHost();
+SimulatedHost& SimulatedWorld::AddHost(SimulatedMetadataService& metadata_service) {
+  if (!IsSharded()) return AddHostToShard(serial_shard_, metadata_service);
   Shard& shard = host_shards_.emplace_back(host_shards_.size() + 1, GetRandomSource().GenerateInteger());
   shard.GetEventQueue().RunNextTask(GetNow());
   thread_team_.reset();
-  return AddHostToShard(shard);
+  return AddHostToShard(shard, metadata_service);
 }
 
-SimulatedHost& SimulatedWorld::AddHostToShard(Shard& shard) {
+SimulatedHost& SimulatedWorld::AddHostToShard(Shard& shard, SimulatedMetadataService& metadata_service) {
   network_.AddHost();
-  return *hosts_.emplace_back(std::make_unique<SimulatedHost>(*this, shard, hosts_.size()));
+  return *hosts_.emplace_back(std::make_unique<SimulatedHost>(*this, shard, hosts_.size(), metadata_service));
 }
 
 SimulatedHost* SimulatedWorld::FindHost(const SocketAddress& address) {

@@ -37,9 +37,11 @@ class SimulatedWorld {
   bool IsSharded() const { return thread_count_.has_value(); }
 
   // Hosts have the addresses 10.0.0.1, 10.0.0.2 and so on.
-  SimulatedHost& AddHost();
+  SimulatedHost& AddHost() { return AddHost(GetMetadataService()); }
+  // The host's metadata store is a client of `metadata_service`.
+  SimulatedHost& AddHost(SimulatedMetadataService& metadata_service);
   // Adds a host to the serial shard.
-  SimulatedHost& AddSerialHost() { return AddHostToShard(serial_shard_); }
+  SimulatedHost& AddSerialHost() { return AddHostToShard(serial_shard_, GetMetadataService()); }
   // Returns null if no host has the IP address.
   SimulatedHost* FindHost(const SocketAddress& address);
 
@@ -55,14 +57,16 @@ class SimulatedWorld {
                 TaskGroup* group = nullptr);
 
   SimulatedNetwork& GetNetwork() { return network_; }
-  SimulatedMetadataService& GetMetadataService() { return metadata_service_; }
+  // The first service, which every world has.
+  SimulatedMetadataService& GetMetadataService() { return metadata_services_.front(); }
+  SimulatedMetadataService& AddMetadataService() { return metadata_services_.emplace_back(*this); }
   Shard& GetSerialShard() { return serial_shard_; }
   // For tasks that belong to no host, such as fault injection.
   EventQueue& GetEventQueue() { return serial_shard_.GetEventQueue(); }
   RandomSource& GetRandomSource() { return serial_shard_.GetRandomSource(); }
 
  private:
-  SimulatedHost& AddHostToShard(Shard& shard);
+  SimulatedHost& AddHostToShard(Shard& shard, SimulatedMetadataService& metadata_service);
   void RunWindows(const std::function<bool()>& condition, Timestamp limit);
   void RunShard(Shard& shard, uint64_t inbox_window_index) const;
 
@@ -73,7 +77,7 @@ class SimulatedWorld {
   Timestamp window_end_time_;
   bool is_running_host_shards_ = false;
   SimulatedNetwork network_;
-  SimulatedMetadataService metadata_service_;
+  std::deque<SimulatedMetadataService> metadata_services_;
   std::vector<std::unique_ptr<SimulatedHost>> hosts_;
   std::optional<ThreadTeam> thread_team_;
 };

@@ -135,17 +135,19 @@ json::value ScriptedParticipant::FindLastMessage(std::string_view type) const {
 }
 
 ApiTest::ApiTest(uint64_t seed, int encoder_slots, double burn_ns_per_pixel, int node_count)
-    : world_(seed),
-      cluster_(
-          world_,
+    : ApiTest(
           {.node_count = node_count, .encoder_slots = encoder_slots, .burn_ns_per_pixel = burn_ns_per_pixel},
-          nullptr,
-          [this](simulation::SimulatedHost& host) {
-            return transports_
-                .emplace_back(std::make_unique<SimulatedWebhookTransport>(
-                    host, std::bind_front(&ApiTest::ReceiveWebhook, this)))
-                .get();
-          }),
+          seed) {}
+
+ApiTest::ApiTest(const WorkloadCluster& config, uint64_t seed)
+    : world_(seed),
+      cluster_(world_, config, nullptr,
+               [this](simulation::SimulatedHost& host) {
+                 return transports_
+                     .emplace_back(std::make_unique<SimulatedWebhookTransport>(
+                         host, std::bind_front(&ApiTest::ReceiveWebhook, this)))
+                     .get();
+               }),
       client_host_(cluster_.AddClientHost()) {
   EXPECT_TRUE(cluster_.WaitUntilReady());
   world_.RunFor(1s);

@@ -76,6 +76,8 @@ class ApiTest : public testing::Test {
   explicit ApiTest(uint64_t seed = 1, int encoder_slots = 24,
                    double burn_ns_per_pixel = WorkloadCluster().burn_ns_per_pixel,
                    int node_count = kNodeCount);
+  // `client_host_` is in no region. See CreateRegionalCluster.
+  explicit ApiTest(const WorkloadCluster& config, uint64_t seed = 1);
 
   HttpResponse SendRequest(const HttpRequest& request);
   boost::json::value RequestJson(const std::string& method, const std::string& target,

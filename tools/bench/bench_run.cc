@@ -267,6 +267,8 @@ Result<BenchResult> RunBench(RunPlan plan, const BenchOptions& options, const Pr
   if (const Status status = AddFootage(options.footage, plan); !status) return status.GetError();
   if (plan.workload.cluster.stored_recording_count > 0)
     return Error{ErrorCode::kInvalidArgument, "cluster.stored_recordings needs `ronde simulate`"};
+  if (plan.workload.cluster.CountCells() > 1)
+    return Error{ErrorCode::kInvalidArgument, "several cells need `ronde simulate`"};
   if (plan.workload.cluster.node_packet_rate)
     return Error{ErrorCode::kInvalidArgument, "cluster.node_packet_rate needs `ronde simulate`"};
   RunHistory history(std::move(plan), RunMode::kBench);

@@ -38,8 +38,8 @@ void ClientThread::RunClients(Timestamp start_time, const SocketAddress& local_a
   pthread_setname_np(pthread_self(), "clients");
   Counters counters;
   const std::unique_ptr<ClientNetwork> network = CreateClientNetwork(loop_, counters, local_address);
-  const ClientGroup group(loop_, *network, counters, start_time, endpoints, history, group_index,
-                          group_count);
+  const ClientGroup group(loop_, *network, counters, start_time, endpoints, history,
+                          {group_index, group_count});
 
   // No probe is skipped, so a stall counts in proportion to its length.
   const Workload& workload = history.plan.workload;

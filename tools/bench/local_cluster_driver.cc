@@ -31,7 +31,7 @@ Status LocalClusterDriver::CorruptNodeDisk(int node_index, uint64_t seed) {
   return file_count ? Status(kOk) : file_count.GetError();
 }
 
-std::optional<int> LocalClusterDriver::FindMetadataLeader() {
+std::optional<int> LocalClusterDriver::FindMetadataLeader(int /*cell_index*/) {
   const Result<int> host_index = cluster_.FindEtcdLeader();
   return host_index ? std::optional(*host_index) : std::nullopt;
 }

@@ -46,7 +46,7 @@ class LocalClusterDriver : public ClusterDriver {
   Status SetNodeSlowdown(int node_index, double factor) override;
   Status SnapshotNodeDisk(int node_index) override { return cluster_.SnapshotNodeDisk(node_index); }
   Status CorruptNodeDisk(int node_index, uint64_t seed) override;
-  std::optional<int> FindMetadataLeader() override;
+  std::optional<int> FindMetadataLeader(int cell_index) override;
   void KillControlHost(int host_index) override { cluster_.KillControlHost(host_index); }
   Status RestartControlHost(int host_index) override { return cluster_.RestartControlHost(host_index); }
   void SetControlHostPaused(int host_index, bool is_paused) override;

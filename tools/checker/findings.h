@@ -123,6 +123,7 @@ struct RunFindings {
   // Until the demanded source is back, whereas a substitute camera ends `resume_latency` too.
   DurationHistogram full_resume_latency;
   std::map<EventAction, DurationHistogram> resume_latency_by_action;
+  std::map<ClientKind, DurationHistogram> resume_latency_by_kind;
   std::map<ClientKind, DurationHistogram> freeze_duration_by_kind;
   LatencyFindings freeze_duration;
 

@@ -17,6 +17,12 @@ constexpr int kReportVersion = 1;
 
 json::value ToJson(std::optional<double> number) { return number ? json::value(*number) : json::value(); }
 json::value ToJson(const ShareCounter& counter) { return ToJson(counter.GetShare()); }
+template <typename Key>
+json::object ToJson(const std::map<Key, DurationHistogram>& histograms) {
+  json::object figures;
+  for (const auto& [key, histogram] : histograms) figures[GetName(key)] = ronde::tools::ToJson(histogram);
+  return figures;
+}
 
 void AddServedFigures(const Workload& workload, const RunFindings& findings, json::object& figures) {
   json::object by_kind;
@@ -176,6 +182,8 @@ json::object CreateReportFigures(const RunHistory& history, const RunAnalysis& a
                        {"seed", workload.seed},
                        {"mode", history.mode == RunMode::kBench ? "bench" : "simulate"},
                        {"nodes", workload.cluster.node_count},
+                       {"cells", workload.cluster.CountCells()},
+                       {"regions", std::max<size_t>(workload.cluster.regions.size(), 1)},
                        {"calls", analysis.population.peak_call_count},
                        {"participants", analysis.population.peak_participant_count},
                        {"burn_ns_per_pixel", workload.cluster.burn_ns_per_pixel},
@@ -184,15 +192,10 @@ json::object CreateReportFigures(const RunHistory& history, const RunAnalysis& a
   figures["run_errors"] = json::value_from(analysis.run_errors);
   AddServedFigures(workload, findings, figures);
   for (const auto& [key, latency] : kLatencyKeys) figures[key] = ToJson((findings.*latency).histogram);
-  json::object resume_by_action;
-  for (const auto& [action, histogram] : findings.resume_latency_by_action)
-    resume_by_action[GetName(action)] = ToJson(histogram);
-  figures["resume_ms_by_action"] = std::move(resume_by_action);
+  figures["resume_ms_by_action"] = ToJson(findings.resume_latency_by_action);
+  figures["resume_ms_by_kind"] = ToJson(findings.resume_latency_by_kind);
   figures["full_resume_ms"] = ToJson(findings.full_resume_latency);
-  json::object freeze_by_kind;
-  for (const auto& [kind, histogram] : findings.freeze_duration_by_kind)
-    freeze_by_kind[GetName(kind)] = ToJson(histogram);
-  figures["freeze_ms_by_kind"] = std::move(freeze_by_kind);
+  figures["freeze_ms_by_kind"] = ToJson(findings.freeze_duration_by_kind);
   figures["dropped_clients"] = std::ranges::count_if(history.clients, WasDropped);
   figures["false_failovers"] = findings.false_failover_count;
   figures["keyframe_requests"] =

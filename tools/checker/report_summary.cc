@@ -24,6 +24,7 @@ constexpr auto kSummaryKeys = std::to_array<std::string_view>({"served_share",
                                                                "join_ms",
                                                                "switch_ms",
                                                                "resume_ms",
+                                                               "resume_ms_by_kind",
                                                                "full_resume_ms",
                                                                "freeze_ms",
                                                                "false_failovers",
@@ -108,7 +109,7 @@ std::string FormatSummary(const json::object& figures, const RunFindings& findin
                   format_figure("mode"), format_figure("seed"), format_figure("nodes"),
                   format_figure("calls"), format_figure("participants"));
   for (const std::string_view key : kSummaryKeys) {
-    if (figures.contains(key) && !figures.at(key).is_null())
+    if (figures.contains(key) && !figures.at(key).is_null() && figures.at(key) != json::object())
       text += fmt::format("  {:<29}{}\n", key, format_figure(key));
   }
   text += FormatFindings(findings, case_count);

@@ -231,6 +231,7 @@ void CheckInterruption(const ViewerRecord& viewer, const DemandedSubscription& s
                : describe();
   });
   findings.resume_latency_by_action[cluster.FindLatestTransition(fault_time)->action].AddSample(latency);
+  findings.resume_latency_by_kind[viewer.call.plan.clients[viewer.client_index].kind].AddSample(latency);
 }
 
 }  // namespace

@@ -92,6 +92,7 @@ TEST_F(RunReportTest, MeasuresAFailover) {
   EXPECT_EQ(ComputeFigure("/resume_ms/count"), 2);
   EXPECT_NEAR(ComputeFigure("/resume_ms/max"), 1530, 20);
   EXPECT_NEAR(ComputeFigure("/resume_ms_by_action/kill_node/max"), 1530, 20);
+  EXPECT_NEAR(ComputeFigure("/resume_ms_by_kind/room/max"), 1530, 20);
   EXPECT_NEAR(ComputeFigure("/recording/max_gap_ms"), 1500, 35);
   EXPECT_NEAR(ComputeFigure("/freeze_ms/max"), 1500, 35);
   EXPECT_NEAR(ComputeFigure("/recording/gap_ms"), 1500, 35);

@@ -20,20 +20,27 @@ void ReserveRoomHistory(RunHistory& history, ClientIndex client_index, RunTime n
 
 }  // namespace
 
+std::vector<ClientIndex> ClientPartition::ListClients(const RunPlan& plan) const {
+  std::vector<ClientIndex> client_indexes;
+  for (size_t index = group_index; index < plan.clients.size(); index += group_count) {
+    if (plan.clients[index].region_index == region_index) client_indexes.push_back(index);
+  }
+  return client_indexes;
+}
+
 ClientGroup::ClientGroup(Scheduler& scheduler, ClientNetwork& network, Counters& counters,
                          Timestamp start_time, const ClusterEndpoints& endpoints, RunHistory& history,
-                         size_t group_index, size_t group_count)
+                         const ClientPartition& partition)
     : history_(history),
       clock_(scheduler, start_time),
       environment_{scheduler, network, clock_, dtls_context_, counters, endpoints, history.plan} {
-  for (size_t client_index = group_index; client_index < history.plan.clients.size();
-       client_index += group_count) {
+  for (const ClientIndex client_index : partition.ListClients(history.plan)) {
     if (!history.share.HasCall(history.plan.clients[client_index].call_index)) continue;
     // The simulator has browsers and phones of its own outside the media sample.
     if (history.mode == RunMode::kSimulate && !history.clients[client_index].has_media &&
         history.plan.clients[client_index].kind != ClientKind::kRoom)
       continue;
-    AddClient(static_cast<ClientIndex>(client_index));
+    AddClient(client_index);
   }
 }
 

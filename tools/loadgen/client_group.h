@@ -9,16 +9,25 @@
 
 namespace ronde::tools {
 
+// Assigns the clients of one region to one of `group_count` groups.
+struct ClientPartition {
+  size_t group_index = 0;
+  size_t group_count = 1;
+  int region_index = 0;
+
+  std::vector<ClientIndex> ListClients(const RunPlan& plan) const;
+};
+
 // The clients of one thread or simulated host. Each exists from its join until shortly after its leave.
 class ClientGroup {
  public:
   // All clients are destroyed this long after the end of the run.
   static constexpr TimeDelta kLeaveDuration = 200ms;
 
-  // Runs the clients of `history.share` whose index modulo `group_count` is `group_index`, and writes only
-  // their elements of `history.clients`. The references must outlive this object.
+  // Runs the clients of `history.share` that `partition` contains, and writes only their elements of
+  // `history.clients`. The references must outlive this object.
   ClientGroup(Scheduler& scheduler, ClientNetwork& network, Counters& counters, Timestamp start_time,
-              const ClusterEndpoints& endpoints, RunHistory& history, size_t group_index, size_t group_count);
+              const ClusterEndpoints& endpoints, RunHistory& history, const ClientPartition& partition);
 
   // Runs the client from its planned join, or from now if that has passed.
   void AddClient(ClientIndex client_index, std::optional<ClientHandover> handover = std::nullopt);

@@ -18,8 +18,8 @@ struct ClusterEndpoints {
   std::vector<SocketAddress> etcd_addresses;  // Only for measuring etcd; may be empty.
 };
 
-// The faults that a run can inject into a cluster, real or simulated. A node's index is its NodeId. Nodes and
-// control hosts are in zone `index % zone_count`.
+// The faults that a run can inject into a cluster, real or simulated. Nodes, control hosts and cells
+// are numbered as in DeploymentLayout.
 class ClusterDriver {
  public:
   virtual ~ClusterDriver() = default;
@@ -45,7 +45,7 @@ class ClusterDriver {
   virtual Status CorruptNodeDisk(int node_index, uint64_t seed) = 0;
 
   // Returns the index of a control host, or nothing while there is no leader.
-  virtual std::optional<int> FindMetadataLeader() = 0;
+  virtual std::optional<int> FindMetadataLeader(int cell_index) = 0;
   virtual void KillControlHost(int host_index) = 0;
   virtual Status RestartControlHost(int host_index) = 0;
   virtual void SetControlHostPaused(int host_index, bool is_paused) = 0;
@@ -56,6 +56,13 @@ class ClusterDriver {
   virtual Status SetSimulatedFault(const WorkloadEvent& /*event*/, const NodeEventRecord& /*targets*/,
                                    bool /*is_active*/) {
     return Error{ErrorCode::kInvalidArgument, "the action needs `ronde simulate`"};
+  }
+
+  // Applies or undoes kPartitionRegion, kImpairRegionLink or kKillDirectory. `event` stays valid while it is
+  // active.
+  virtual Status SetDeploymentFault(const WorkloadEvent& /*event*/, uint32_t /*event_index*/,
+                                    bool /*is_active*/) {
+    return MakeUnsupportedError();
   }
 
   // The second replaces etcd's data with that of the last backup, and restarts the control hosts.

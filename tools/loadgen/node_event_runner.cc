@@ -15,7 +15,7 @@ namespace {
 
 bool StopsNode(const WorkloadEvent* event) {
   return event->action == EventAction::kKillNode || event->action == EventAction::kPauseNode ||
-         event->action == EventAction::kDrainNode;
+         event->action == EventAction::kDrainNode || event->action == EventAction::kKillCell;
 }
 
 // The order depends on the workload's seed and the event only, in real runs too.
@@ -34,9 +34,10 @@ NodeEventRunner::NodeEventRunner(Scheduler& scheduler, const RunClock& clock, Cl
       clock_(clock),
       driver_(driver),
       history_(history),
+      layout_(history.plan.workload.cluster),
       callbacks_(std::move(callbacks)),
       active_node_events_(history.plan.workload.cluster.node_count),
-      is_control_host_up_(kWorkloadControlHostCount, true) {
+      is_control_host_up_(layout_.CountControlHosts(), true) {
   const RunPlan& plan = history.plan;
   const auto old_disk_event = std::ranges::find(
       plan.events, EventDisk::kOld, [](const PlannedEvent& event) { return event.definition.disk; });
@@ -98,6 +99,60 @@ std::vector<NodeId> NodeEventRunner::PreviewTargets(uint32_t event_index) {
   return SelectTargets(event_index).node_ids;
 }
 
+std::vector<int> NodeEventRunner::ListControlHosts(uint32_t event_index) const {
+  std::vector<int> host_indexes =
+      CreateRandomOrder(layout_.CountControlHosts(), history_.plan.workload.seed, event_index);
+  std::erase_if(host_indexes, [&](int host_index) {
+    return !is_control_host_up_[host_index] ||
+           !layout_.IsCellInScope(history_.plan.events[event_index].definition,
+                                  DeploymentLayout::GetCellOfControlHost(host_index));
+  });
+  return host_indexes;
+}
+
+NodeEventRecord NodeEventRunner::SelectControlHosts(uint32_t event_index) {
+  const WorkloadEvent& event = history_.plan.events[event_index].definition;
+  std::vector<int> host_indexes = ListControlHosts(event_index);
+  if (host_indexes.empty()) return {.event_index = event_index};
+  const int cell_index = DeploymentLayout::GetCellOfControlHost(host_indexes.front());
+  std::erase_if(host_indexes,
+                [&](int index) { return DeploymentLayout::GetCellOfControlHost(index) != cell_index; });
+  const auto leader = std::ranges::find(host_indexes, driver_.FindMetadataLeader(cell_index).value_or(-1));
+  // An election replaces a stalled leader, so a stalled follower is the harder case.
+  if (leader != host_indexes.end()) {
+    std::iter_swap(
+        event.action == EventAction::kKillMetadata ? host_indexes.begin() : std::prev(host_indexes.end()),
+        leader);
+  }
+  host_indexes.resize(std::min<size_t>(host_indexes.size(), *event.count));
+  return {.event_index = event_index, .control_host_indexes = {host_indexes.begin(), host_indexes.end()}};
+}
+
+// Hosts that are down belong to the zone too, and are cut off when they return.
+NodeEventRecord NodeEventRunner::SelectPartitionedZone(uint32_t event_index) const {
+  const Workload& workload = history_.plan.workload;
+  const WorkloadEvent& event = history_.plan.events[event_index].definition;
+  const int region_index = event.region_index.value_or(
+      CreateRandomOrder(layout_.CountRegions(), workload.seed, event_index).front());
+  const int zone_count =
+      std::min<int>(workload.cluster.zone_count,
+                    layout_.GetCell(layout_.GetCellOfNode(layout_.GetRegionNodes(region_index).back()))
+                        .node_indexes.size());
+  const int zone_index = CreateRandomOrder(zone_count, workload.seed, event_index).front();
+  NodeEventRecord record{.event_index = event_index};
+  for (int cell_index = 0; cell_index < layout_.CountCells(); ++cell_index) {
+    const DeploymentLayout::Cell& cell = layout_.GetCell(cell_index);
+    if (cell.region_index != region_index || !layout_.IsCellInScope(event, cell_index)) continue;
+    for (const int index : cell.node_indexes) {
+      if (layout_.GetZoneOfNode(index) == zone_index) record.node_ids.push_back(static_cast<NodeId>(index));
+    }
+    for (const int index : cell.control_host_indexes) {
+      if (layout_.GetZoneOfControlHost(index) == zone_index) record.control_host_indexes.push_back(index);
+    }
+  }
+  return record;
+}
+
 NodeEventRecord NodeEventRunner::SelectTargets(uint32_t event_index) {
   const RunPlan& plan = history_.plan;
   const PlannedEvent& planned_event = plan.events[event_index];
@@ -105,40 +160,20 @@ NodeEventRecord NodeEventRunner::SelectTargets(uint32_t event_index) {
   const WorkloadCluster& cluster = plan.workload.cluster;
   NodeEventRecord record{.event_index = event_index};
   if (SelectsNoHost(event.action)) return record;
-  std::vector<int> host_indexes =
-      CreateRandomOrder(kWorkloadControlHostCount, plan.workload.seed, event_index);
-  std::erase_if(host_indexes, [&](int host_index) { return !is_control_host_up_[host_index]; });
-
-  if (SelectsControlHosts(event.action)) {
-    const std::optional<int> leader_index = driver_.FindMetadataLeader();
-    const auto leader = std::ranges::find(host_indexes, leader_index.value_or(-1));
-    // An election replaces a stalled leader, so a stalled follower is the harder case.
-    if (leader != host_indexes.end())
-      std::iter_swap(
-          event.action == EventAction::kKillMetadata ? host_indexes.begin() : std::prev(host_indexes.end()),
-          leader);
-    host_indexes.resize(std::min<size_t>(host_indexes.size(), *event.count));
-    record.control_host_indexes.assign(host_indexes.begin(), host_indexes.end());
-    return record;
-  }
-
-  // Hosts that are down belong to the zone too, and are cut off when they return.
-  if (event.action == EventAction::kPartitionZone) {
-    const int zone =
-        CreateRandomOrder(std::min(cluster.zone_count, cluster.node_count), plan.workload.seed, event_index)
-            .front();
-    for (int index = zone; index < cluster.node_count; index += cluster.zone_count)
-      record.node_ids.push_back(static_cast<NodeId>(index));
-    for (int index = zone; index < kWorkloadControlHostCount; index += cluster.zone_count)
-      record.control_host_indexes.push_back(index);
-    return record;
-  }
+  if (SelectsControlHosts(event.action)) return SelectControlHosts(event_index);
+  if (event.action == EventAction::kPartitionZone) return SelectPartitionedZone(event_index);
 
   TargetCandidates candidates{CreateRandomOrder(cluster.node_count, plan.workload.seed, event_index),
-                              callbacks_.get_node_statuses(), cluster.zone_count};
+                              callbacks_.get_node_statuses(), layout_};
   std::erase_if(candidates.node_indexes, [&](int node_index) {
-    return std::ranges::any_of(active_node_events_[node_index], StopsNode);
+    return std::ranges::any_of(active_node_events_[node_index], StopsNode) ||
+           !layout_.IsCellInScope(event, layout_.GetCellOfNode(node_index));
   });
+  if (event.action == EventAction::kKillCell) {
+    for (const int index : candidates.node_indexes) record.node_ids.push_back(static_cast<NodeId>(index));
+    for (const int index : ListControlHosts(event_index)) record.control_host_indexes.push_back(index);
+    return record;
+  }
   if (planned_event.call_index) {
     candidates.call_id = plan.calls[*planned_event.call_index].call_id;
     candidates.replica_indexes = callbacks_.get_recording_replicas(*planned_event.call_index);
@@ -168,8 +203,10 @@ NodeEventRecord NodeEventRunner::SelectTargets(uint32_t event_index) {
 
   const bool affects_control_hosts = StopsNode(&event) || event.action == EventAction::kPartitionNode;
   if (event.target == EventTarget::kZone && affects_control_hosts && !node_indexes.empty()) {
-    for (const int host_index : host_indexes) {
-      if (host_index % cluster.zone_count == node_indexes.front() % cluster.zone_count) {
+    for (const int host_index : ListControlHosts(event_index)) {
+      if (layout_.GetZoneOfControlHost(host_index) == layout_.GetZoneOfNode(node_indexes.front()) &&
+          layout_.GetCell(DeploymentLayout::GetCellOfControlHost(host_index)).region_index ==
+              layout_.GetRegionOfNode(node_indexes.front())) {
         record.control_host_indexes.push_back(host_index);
       }
     }
@@ -186,6 +223,8 @@ void NodeEventRunner::SetEventActive(const NodeEventRecord& record, bool is_acti
                 GetName(event.action), node_indexes, record.control_host_indexes);
   if (NeedsSimulation(event.action))
     return ReportFailure(event, driver_.SetSimulatedFault(event, record, is_active));
+  if (SelectsNoHost(event.action))
+    return ReportFailure(event, driver_.SetDeploymentFault(event, record.event_index, is_active));
   for (const uint32_t host_index : record.control_host_indexes) {
     ReportFailure(event, UpdateControlHost(event, static_cast<int>(host_index), is_active));
   }
@@ -216,6 +255,7 @@ Status NodeEventRunner::UpdateNode(const WorkloadEvent& event, int node_index, b
 
   switch (event.action) {
     case EventAction::kKillNode:
+    case EventAction::kKillCell:
       if (!is_active) return driver_.RestartNode(node_index, event.disk);
       driver_.KillNode(node_index);
       return kOk;

@@ -9,6 +9,7 @@
 #include "tools/loadgen/cluster_driver.h"
 #include "tools/loadgen/node_sampler.h"
 #include "tools/loadgen/run_clock.h"
+#include "tools/workload/deployment_layout.h"
 
 namespace ronde::tools {
 
@@ -39,6 +40,10 @@ class NodeEventRunner {
   void ApplyEvent(uint32_t event_index);
   void RestoreMetadata(const WorkloadEvent& event, size_t record_index);
   NodeEventRecord SelectTargets(uint32_t event_index);
+  // Returns the control hosts in the event's scope that are up, in random order.
+  std::vector<int> ListControlHosts(uint32_t event_index) const;
+  NodeEventRecord SelectControlHosts(uint32_t event_index);
+  NodeEventRecord SelectPartitionedZone(uint32_t event_index) const;
   // Applies or undoes the event on its targets.
   void SetEventActive(const NodeEventRecord& record, bool is_active);
   Status UpdateNode(const WorkloadEvent& event, int node_index, bool is_active);
@@ -49,6 +54,7 @@ class NodeEventRunner {
   const RunClock& clock_;
   ClusterDriver& driver_;
   RunHistory& history_;
+  const DeploymentLayout layout_;
   Callbacks callbacks_;
   std::vector<EventList> active_node_events_;  // Indexed by node.
   std::vector<bool> is_control_host_up_;

@@ -27,7 +27,7 @@ class MockClusterDriver : public ClusterDriver {
   MOCK_METHOD(void, SetMetadataMemberStalled, (int, bool), (override));
   MOCK_METHOD(Status, SnapshotNodeDisk, (int), (override));
   MOCK_METHOD(Status, CorruptNodeDisk, (int, uint64_t), (override));
-  MOCK_METHOD(std::optional<int>, FindMetadataLeader, (), (override));
+  MOCK_METHOD(std::optional<int>, FindMetadataLeader, (int), (override));
   MOCK_METHOD(void, KillControlHost, (int), (override));
   MOCK_METHOD(Status, RestartControlHost, (int), (override));
   MOCK_METHOD(void, SetControlHostPaused, (int, bool), (override));

@@ -26,8 +26,12 @@ int ScoreNode(EventTarget target, int node_index, const TargetCandidates& candid
     case EventTarget::kOldest:
       return latest_status ? INT_MAX - static_cast<int>(ToInteger(status.sample.node.incarnation) % INT_MAX)
                            : 0;
-    case EventTarget::kZone:
-      return node_index % candidates.zone_count == candidates.node_indexes.front() % candidates.zone_count;
+    case EventTarget::kZone: {
+      const DeploymentLayout& layout = candidates.layout;
+      const int first_index = candidates.node_indexes.front();
+      return layout.GetZoneOfNode(node_index) == layout.GetZoneOfNode(first_index) &&
+             layout.GetRegionOfNode(node_index) == layout.GetRegionOfNode(first_index);
+    }
     case EventTarget::kEncoder: {
       // The composite outranks any number of transcodes.
       int score = 0;

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "tools/loadgen/node_sampler.h"
+#include "tools/workload/deployment_layout.h"
 
 namespace ronde::tools {
 
@@ -12,14 +13,14 @@ struct TargetCandidates {
   // The nodes that are up, in random order. The order breaks ties.
   std::vector<int> node_indexes;
   const std::vector<std::optional<SampledNodeStatus>>& statuses;  // Indexed by node.
-  int zone_count = 1;
+  const DeploymentLayout& layout;
   // The call whose roles the event names, and the nodes that store its recording.
   CallId call_id;
   std::vector<int> replica_indexes;
 };
 
 // Returns at most `count` nodes, best match first. A role selects only nodes that have it, and
-// EventTarget::kZone selects all candidates in the zone of the first one, whatever `count` is.
+// EventTarget::kZone selects all candidates in the region and zone of the first one, whatever `count` is.
 std::vector<int> SelectTargetNodes(EventTarget target, int count, const TargetCandidates& candidates);
 
 }  // namespace ronde::tools

@@ -28,7 +28,8 @@ class ClusterConditionsTest : public testing::Test {
 
   simulation::SimulatedWorld world_;
   const std::vector<simulation::SimulatedHost*> hosts_ = AddHosts();
-  ClusterConditions conditions_{world_, {.node_count = kNodeCount}, hosts_};
+  const DeploymentLayout layout_{{.node_count = kNodeCount}};
+  ClusterConditions conditions_{world_, layout_, hosts_, {&world_.GetMetadataService()}};
 };
 
 TEST_F(ClusterConditionsTest, KeepsLinkBlockedUntilEachFaultIsUndone) {

@@ -3,12 +3,12 @@
 namespace ronde::tools {
 
 HostedClients::HostedClients(simulation::SimulatedHost& host, const ClusterEndpoints& endpoints,
-                             MediaSample& sample, RunHistory& history, size_t host_index, size_t host_count)
+                             MediaSample& sample, RunHistory& history, const ClientPartition& partition)
     : history_(history),
       clock_(host, sample.start_time),
       environment_{host, host, clock_, dtls_context_, counters_, endpoints, history.plan},
-      media_clients_(host, host, counters_, sample.start_time, endpoints, history, host_index, host_count) {
-  for (ClientIndex index = host_index; index < history.clients.size(); index += host_count) {
+      media_clients_(host, host, counters_, sample.start_time, endpoints, history, partition) {
+  for (const ClientIndex index : partition.ListClients(history.plan)) {
     if (history.clients[index].has_media || history.plan.clients[index].kind == ClientKind::kRoom) continue;
     sample.clients[index].host = &host;
     signalling_clients_.try_emplace(index, environment_, index, sample.clients[index],

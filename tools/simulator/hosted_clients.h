@@ -10,10 +10,9 @@ namespace ronde::tools {
 // The clients, with and without media, that run on one host.
 class HostedClients {
  public:
-  // Runs the clients whose index modulo `host_count` is `host_index`. The references must outlive this
-  // object.
+  // The references must outlive this object.
   HostedClients(simulation::SimulatedHost& host, const ClusterEndpoints& endpoints, MediaSample& sample,
-                RunHistory& history, size_t host_index, size_t host_count);
+                RunHistory& history, const ClientPartition& partition);
 
   // Replaces a client without media by one with media, which continues on the same node.
   void StartMedia(ClientIndex client_index);

@@ -208,7 +208,7 @@ class WorkloadGenerator {
     if (random_.GenerateBoolean(0.1)) return EventAction::kPartitionLink;
     EventAction action{};
     do {
-      action = static_cast<EventAction>(random_.GenerateBelow(kEventActionNames.size()));
+      action = static_cast<EventAction>(random_.GenerateBelow(ToInteger(EventAction::kKillCell)));
     } while (!IsDrawnAtRandom(action));
     return action;
   }
@@ -376,7 +376,9 @@ class WorkloadGenerator {
 
 }  // namespace
 
-bool IsDrawnAtRandom(EventAction action) { return action != EventAction::kSlowNode; }
+bool IsDrawnAtRandom(EventAction action) {
+  return action != EventAction::kSlowNode && !IsDeploymentAction(action);
+}
 
 std::string GenerateRandomWorkload(uint64_t seed) { return WorkloadGenerator(seed).GenerateText(); }
 

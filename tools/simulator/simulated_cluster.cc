@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "cluster/membership/membership_keys.h"
 #include "tools/speech_stamp/speech_stamp.h"
 
 namespace ronde::tools {
@@ -13,9 +12,7 @@ namespace {
 constexpr uint16_t kHttpPort = 7000;
 constexpr uint16_t kMediaPort = 7001;
 constexpr uint16_t kSipPort = 5060;
-constexpr uint16_t kPeerPort = 7002;
-// etcd draws its election timeout from 300 to 600 ms.
-constexpr TimeDelta kElectionDuration = 450ms;
+constexpr uint16_t kPeerPort = SimulatedControlPlane::kPeerPort;
 constexpr TimeDelta kReadyTimeout = 30s;
 constexpr TimeDelta kReadyPollInterval = 100ms;
 
@@ -47,29 +44,35 @@ SimulatedCluster::SimulatedCluster(simulation::SimulatedWorld& world, const Work
                                    WebhookTransportFactory create_webhook_transport)
     : world_(world),
       config_(config),
+      layout_(config),
       sample_(sample),
       create_webhook_transport_(std::move(create_webhook_transport)),
       endpoints_{.keys = CreateSimulationKeys()},
-      operator_host_(world.AddSerialHost()),
-      election_timer_(operator_host_, [this] { ElectMetadataLeader(); }) {
-  for (int host_index = 0; host_index < kWorkloadControlHostCount; ++host_index) {
-    control_hosts_.push_back({world.AddHost(), ClusterKeyRings(endpoints_.keys)});
-    if (world.IsSharded()) control_hosts_.back().host.LimitResources({.peer_port = kPeerPort});
-    monitor_addresses_.push_back(control_hosts_.back().host.GetAddress(kPeerPort));
+      operator_host_(world.AddSerialHost()) {
+  std::vector<simulation::SimulatedMetadataService*> metadata_services;
+  for (int cell_index = 0; cell_index < layout_.CountCells(); ++cell_index) {
+    metadata_services.push_back(cell_index == 0 ? &world.GetMetadataService() : &world.AddMetadataService());
+    control_planes_.emplace_back(*metadata_services.back(), operator_host_, endpoints_.keys);
   }
   for (int node_index = 0; node_index < config.node_count; ++node_index) {
-    nodes_.push_back({world.AddHost(), ClusterKeyRings(endpoints_.keys)});
-    if (world.IsSharded()) nodes_.back().host.LimitResources(GetNodeCapacity(config));
-    endpoints_.http_addresses.push_back(nodes_.back().host.GetAddress(kHttpPort));
-    endpoints_.sip_addresses.push_back(nodes_.back().host.GetAddress(kSipPort));
+    simulation::SimulatedHost& host = world.AddHost(*metadata_services[layout_.GetCellOfNode(node_index)]);
+    nodes_.push_back({host, ClusterKeyRings(endpoints_.keys)});
+    hosts_.push_back(&host);
+    if (world.IsSharded()) host.LimitResources(GetNodeCapacity(config));
+    endpoints_.http_addresses.push_back(host.GetAddress(kHttpPort));
+    endpoints_.sip_addresses.push_back(host.GetAddress(kSipPort));
   }
-  if (world.IsSharded()) world.GetMetadataService().LimitThroughput();
-  std::vector<simulation::SimulatedHost*> hosts;
-  hosts.reserve(nodes_.size() + control_hosts_.size());
-  for (NodeHost& node : nodes_) hosts.push_back(&node.host);
-  for (ControlHost& control_host : control_hosts_) hosts.push_back(&control_host.host);
-  conditions_.emplace(world, config, std::move(hosts));
-  for (int host_index = 0; host_index < kWorkloadControlHostCount; ++host_index) StartMonitor(host_index);
+  for (int index = 0; index < layout_.CountControlHosts(); ++index)
+    hosts_.push_back(&GetControlPlane(index).GetHost(index % kWorkloadControlHostCount));
+  conditions_.emplace(world, layout_, hosts_, std::move(metadata_services));
+  if (layout_.CountCells() > 1) directory_.emplace(operator_host_, layout_, conditions_->GetRegions());
+  for (int cell_index = 0; directory_ && cell_index < layout_.CountCells(); ++cell_index) {
+    const DeploymentLayout::Cell& cell = layout_.GetCell(cell_index);
+    for (const int index : cell.node_indexes) directory_->AddClient(*hosts_[index], cell.region_index);
+    for (const int index : cell.control_host_indexes)
+      directory_->AddClient(*hosts_[config.node_count + index], cell.region_index);
+  }
+  for (SimulatedControlPlane& control_plane : control_planes_) control_plane.StartMonitors();
   for (int node_index = 0; node_index < config.node_count; ++node_index) StartNode(node_index);
 }
 
@@ -90,6 +93,12 @@ SimulatedCluster::~SimulatedCluster() {
 NodeIncarnation* SimulatedCluster::FindIncarnation(int node_index) const {
   const NodeHost& node = nodes_.at(node_index);
   return node.process ? node.process->node->FindIncarnation() : nullptr;
+}
+
+simulation::SimulatedHost& SimulatedCluster::AddClientHost(std::optional<int> region_index) {
+  simulation::SimulatedHost& host = world_.AddHost();
+  if (region_index) conditions_->SetClientRegion(host, *region_index);
+  return host;
 }
 
 Status SimulatedCluster::WaitUntilReady() {
@@ -114,6 +123,7 @@ Status SimulatedCluster::WaitUntilReady() {
 void SimulatedCluster::StartNode(int node_index) {
   NodeHost& node = nodes_[node_index];
   simulation::SimulatedHost& host = node.host;
+  SimulatedControlPlane& control_plane = control_planes_[layout_.GetCellOfNode(node_index)];
   node.process = std::make_unique<NodeProcess>();
   NodeProcess& process = *node.process;
   process.media_socket = host.BindDatagramSocket(kMediaPort);
@@ -128,10 +138,10 @@ void SimulatedCluster::StartNode(int node_index) {
         return host.BindDatagramSocket(port);
       }};
   process.node.emplace(NodeConfig{.node_id = static_cast<NodeId>(node_index),
-                                  .zone = fmt::format("zone-{}", node_index % config_.zone_count),
+                                  .zone = fmt::format("zone-{}", layout_.GetZoneOfNode(node_index)),
                                   .public_url = "http://" + host.GetAddress(kHttpPort).ToString(),
                                   .peer_address = host.GetAddress(kPeerPort),
-                                  .monitor_addresses = monitor_addresses_,
+                                  .monitor_addresses = control_plane.GetMonitorAddresses(),
                                   .encoder_slots = config_.encoder_slots,
                                   .encoder_kind = EncoderKind::kSynthetic,
                                   .burn_ns_per_pixel = config_.burn_ns_per_pixel,
@@ -157,7 +167,7 @@ void SimulatedCluster::StartNode(int node_index) {
                                        create_webhook_transport_ ? create_webhook_transport_(host) : nullptr,
                                        {},
                                        std::bind_front(&simulation::SimulatedMetadataService::ApplyHostFaults,
-                                                       &world_.GetMetadataService(), std::ref(host)),
+                                                       &control_plane.GetMetadataService(), std::ref(host)),
                                        CreateResourceMeter(host)});
   process.node->SetLeaveCallback([this, node_index, &host](bool) {
     host.ScheduleTask(host.GetNow(), [this, node_index] { KillNode(node_index); });
@@ -195,6 +205,7 @@ void SimulatedCluster::SetNodePaused(int node_index, bool is_paused) {
 
 Status SimulatedCluster::SetNodePartition(int node_index, bool is_output_blocked, bool is_input_blocked) {
   conditions_->SetNodePartition(node_index, is_output_blocked, is_input_blocked);
+  UpdateDirectoryAccess();
   return kOk;
 }
 
@@ -204,7 +215,8 @@ Status SimulatedCluster::SetNodeMetadataPartition(int node_index, bool is_partit
 }
 
 Status SimulatedCluster::SetNodeWatchStalled(int node_index, bool is_stalled) {
-  world_.GetMetadataService().SetWatchesStalled(GetNodeHost(node_index), is_stalled);
+  GetMetadataService(layout_.GetCellOfNode(node_index))
+      .SetWatchesStalled(GetNodeHost(node_index), is_stalled);
   return kOk;
 }
 
@@ -216,11 +228,47 @@ Status SimulatedCluster::SetNodeSyncFailing(int node_index, bool is_failing) {
 Status SimulatedCluster::SetSimulatedFault(const WorkloadEvent& event, const NodeEventRecord& targets,
                                            bool is_active) {
   conditions_->SetFault(event, targets, is_active);
-  for (int host_index = 0; host_index < kWorkloadControlHostCount; ++host_index) {
-    control_hosts_[host_index].is_cut_off = conditions_->IsControlHostCutOff(host_index);
+  for (int cell_index = 0; cell_index < layout_.CountCells(); ++cell_index) {
+    control_planes_[cell_index].SetConditions(conditions_->IsMetadataStopped(cell_index), [&](int index) {
+      return conditions_->IsControlHostCutOff(layout_.GetCell(cell_index).control_host_indexes[index]);
+    });
   }
-  UpdateMetadataAvailability();
+  UpdateDirectoryAccess();
   return kOk;
+}
+
+Status SimulatedCluster::SetDeploymentFault(const WorkloadEvent& event, uint32_t event_index,
+                                            bool is_active) {
+  if (event.action == EventAction::kKillDirectory) {
+    SetDirectoryKilled(is_active);
+    return kOk;
+  }
+  conditions_->SetFault(event, {.event_index = event_index}, is_active);
+  directory_.value().UpdateAvailability();
+  return kOk;
+}
+
+void SimulatedCluster::UpdateDirectoryAccess() {
+  for (size_t index = 0; directory_ && index < hosts_.size(); ++index)
+    directory_->SetClientCutOff(*hosts_[index], conditions_->IsIsolated(index));
+}
+
+void SimulatedCluster::SetRegionPartitioned(int region_index, bool is_partitioned) {
+  WorkloadEvent& event = region_partitions_[region_index];
+  event = {.action = EventAction::kPartitionRegion, .region_index = region_index};
+  RONDE_CHECK(SetDeploymentFault(event, UINT32_MAX - region_index, is_partitioned).IsOk());
+}
+
+void SimulatedCluster::KillCell(int cell_index) {
+  for (const int index : layout_.GetCell(cell_index).control_host_indexes) KillControlHost(index);
+  for (const int index : layout_.GetCell(cell_index).node_indexes) KillNode(index);
+}
+
+void SimulatedCluster::RestartCell(int cell_index) {
+  for (const int index : layout_.GetCell(cell_index).control_host_indexes)
+    RONDE_CHECK(RestartControlHost(index).IsOk());
+  for (const int index : layout_.GetCell(cell_index).node_indexes)
+    RONDE_CHECK(RestartNode(index, EventDisk::kKept).IsOk());
 }
 
 Status SimulatedCluster::SetNodeDiskFull(int node_index, bool is_full) {
@@ -256,50 +304,34 @@ Status SimulatedCluster::CorruptNodeDisk(int node_index, uint64_t) {
 void SimulatedCluster::ReplaceKeys(const ClusterKeys& keys) {
   endpoints_.keys = keys;
   for (NodeHost& node : nodes_) node.keys.ReplaceKeys(keys);
-  for (ControlHost& control_host : control_hosts_) control_host.keys.ReplaceKeys(keys);
+  for (SimulatedControlPlane& control_plane : control_planes_) control_plane.ReplaceKeys(keys);
 }
 
-void SimulatedCluster::StartMonitor(int host_index) {
-  ControlHost& control_host = control_hosts_[host_index];
-  simulation::SimulatedHost& host = control_host.host;
-  control_host.process = std::make_unique<MonitorProcess>();
-  MonitorProcess& process = *control_host.process;
-  process.socket = host.BindDatagramSocket(kPeerPort);
-  process.messenger.emplace(host, *process.socket, control_host.keys.cluster_key, control_host.counters);
-  const auto set_idle = [&process](bool is_idle) { process.proxy->SetIdle(is_idle); };
-  process.monitor.emplace(Monitor::Config{host.GetAddress(kPeerPort), monitor_addresses_, set_idle}, host,
-                          *process.messenger, host.GetMetadataStore(), control_host.counters);
-  process.proxy.emplace(host, host.GetMetadataStore(), control_host.counters);
-  process.proxy_server.emplace(*process.messenger, *process.proxy, ProxyServer::Executors());
+std::optional<int> SimulatedCluster::FindMetadataLeader(int cell_index) {
+  const std::optional<int> index = control_planes_.at(cell_index).FindLeader();
+  return index ? std::optional(layout_.GetCell(cell_index).control_host_indexes[*index]) : std::nullopt;
 }
 
 void SimulatedCluster::KillControlHost(int host_index) {
-  ControlHost& control_host = control_hosts_.at(host_index);
-  if (!control_host.process) return;
-  control_host.host.Crash();
-  control_host.process.reset();
-  control_host.is_paused = false;
-  UpdateMetadataAvailability();
+  GetControlPlane(host_index).KillHost(host_index % kWorkloadControlHostCount);
 }
 
 Status SimulatedCluster::RestartControlHost(int host_index) {
-  KillControlHost(host_index);
-  control_hosts_[host_index].host.Restart();
-  StartMonitor(host_index);
-  UpdateMetadataAvailability();
+  GetControlPlane(host_index).RestartHost(host_index % kWorkloadControlHostCount);
   return kOk;
 }
 
+void SimulatedCluster::SetControlHostPaused(int host_index, bool is_paused) {
+  GetControlPlane(host_index).SetHostPaused(host_index % kWorkloadControlHostCount, is_paused);
+}
+
+void SimulatedCluster::SetMetadataMemberStalled(int host_index, bool is_stalled) {
+  conditions_->SetMemberStalled(host_index, is_stalled);
+  GetControlPlane(host_index).SetMemberStalled(host_index % kWorkloadControlHostCount, is_stalled);
+}
+
 void SimulatedCluster::RestoreBackup(const simulation::SimulatedMetadataService::Snapshot& backup) {
-  const auto host_count = static_cast<int>(control_hosts_.size());
-  for (int index = 0; index < host_count; ++index) KillControlHost(index);
-  simulation::SimulatedMetadataService& metadata = world_.GetMetadataService();
-  metadata.RestoreSnapshot(backup);
-  for (const MetadataEntry& entry : metadata.ReadRange({std::string(kNodePrefix), true}))
-    RONDE_CHECK(metadata.ApplyTransaction({.writes = {{entry.key}}}).IsOk());
-  const MetadataWrite generation{std::string(kClusterGenerationKey), std::to_string(++cluster_generation_)};
-  RONDE_CHECK(metadata.ApplyTransaction({.writes = {generation}}).IsOk());
-  for (int index = 0; index < host_count; ++index) RONDE_CHECK(RestartControlHost(index).IsOk());
+  control_planes_.front().RestoreBackup(backup);
 }
 
 Status SimulatedCluster::SaveMetadataBackup() {
@@ -310,38 +342,6 @@ Status SimulatedCluster::SaveMetadataBackup() {
 Status SimulatedCluster::RestoreMetadataBackup() {
   RestoreBackup(metadata_backup_.value());
   return kOk;
-}
-
-void SimulatedCluster::SetControlHostPaused(int host_index, bool is_paused) {
-  ControlHost& control_host = control_hosts_.at(host_index);
-  control_host.is_paused = is_paused;
-  is_paused ? control_host.host.Pause() : control_host.host.Resume();
-  UpdateMetadataAvailability();
-}
-
-void SimulatedCluster::SetMetadataMemberStalled(int host_index, bool is_stalled) {
-  control_hosts_.at(host_index).is_member_stalled = is_stalled;
-  conditions_->SetMemberStalled(host_index, is_stalled);
-  UpdateMetadataAvailability();
-}
-
-bool SimulatedCluster::HasControlQuorum() const {
-  return !conditions_->IsMetadataStopped() &&
-         std::ranges::count_if(control_hosts_, &ControlHost::IsVoting) > kWorkloadControlHostCount / 2;
-}
-
-void SimulatedCluster::UpdateMetadataAvailability() {
-  if (leader_index_ && control_hosts_[*leader_index_].IsVoting() && HasControlQuorum()) return;
-  leader_index_.reset();
-  world_.GetMetadataService().SetAvailable(false);
-  if (!HasControlQuorum()) return election_timer_.Stop();
-  election_timer_.StartNoLaterThan(world_.GetNow() + kElectionDuration);
-}
-
-void SimulatedCluster::ElectMetadataLeader() {
-  const auto leader = std::ranges::find_if(control_hosts_, &ControlHost::IsVoting);
-  leader_index_ = static_cast<int>(leader - control_hosts_.begin());
-  world_.GetMetadataService().SetAvailable(true);
 }
 
 }  // namespace ronde::tools

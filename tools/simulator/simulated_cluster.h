@@ -3,19 +3,19 @@
 #include <deque>
 #include <memory>
 
-#include "base/io/timer.h"
-#include "cluster/membership/monitor.h"
-#include "cluster/metadata/proxy_server.h"
 #include "gateway/sip/room_network.h"
 #include "server/node/node.h"
 #include "tools/loadgen/cluster_driver.h"
 #include "tools/simulator/cluster_conditions.h"
 #include "tools/simulator/sampled_transport.h"
+#include "tools/simulator/simulated_control_plane.h"
+#include "tools/simulator/simulated_directory.h"
 
 namespace ronde::tools {
 
-// Real `Node` and `Monitor` objects on simulated hosts, with the faults of a workload. The world's metadata
-// service stands in for etcd: it is available while a majority of the control hosts runs and has a leader.
+// Real `Node` and `Monitor` objects on simulated hosts, with the faults of a workload. Nodes and
+// control hosts are numbered as in DeploymentLayout. The first cell's etcd is the world's first metadata
+// service.
 //
 //   SimulatedWorld world(seed);
 //   SimulatedCluster cluster(world, {.node_count = 5});
@@ -34,7 +34,16 @@ class SimulatedCluster : public ClusterDriver {
 
   // Runs the world until every node answers GET /readyz.
   Status WaitUntilReady();
-  simulation::SimulatedHost& AddClientHost() { return world_.AddHost(); }
+  const DeploymentLayout& GetLayout() const { return layout_; }
+  // Without a region, the host reaches every node without delay, also during a partition of the regions.
+  simulation::SimulatedHost& AddClientHost(std::optional<int> region_index = std::nullopt);
+  simulation::SimulatedMetadataService& GetMetadataService(int cell_index) {
+    return control_planes_.at(cell_index).GetMetadataService();
+  }
+  // Null with one cell.
+  simulation::SimulatedMetadataService* FindDirectoryService() {
+    return directory_ ? &directory_->GetService() : nullptr;
+  }
   simulation::SimulatedHost& GetNodeHost(int node_index) { return nodes_.at(node_index).host; }
   const Counters& GetNodeCounters(int node_index) const { return nodes_.at(node_index).counters; }
   const Node& GetNode(int node_index) const { return *nodes_.at(node_index).process->node; }
@@ -44,8 +53,14 @@ class SimulatedCluster : public ClusterDriver {
   // Changes the key file of all nodes and monitors, and of the clients.
   void ReplaceKeys(const ClusterKeys& keys);
 
-  // The operator's steps with `etcdctl`: they restart all control hosts, and raise the cluster generation.
-  // The nodes keep running. Recordings are then unavailable until POST /v1/cluster/restore has completed.
+  // The actions `kill_cell`, `partition_region` and `kill_directory`, and their undo, for a test.
+  void KillCell(int cell_index);
+  void RestartCell(int cell_index);
+  void SetRegionPartitioned(int region_index, bool is_partitioned);
+  void SetDirectoryKilled(bool is_killed) { directory_.value().SetKilled(is_killed); }
+
+  // Restores the first cell's etcd. The nodes keep running. Recordings are then unavailable until POST
+  // /v1/cluster/restore has completed.
   void RestoreBackup(const simulation::SimulatedMetadataService::Snapshot& backup);
 
   const ClusterEndpoints& GetEndpoints() const override { return endpoints_; }
@@ -62,13 +77,14 @@ class SimulatedCluster : public ClusterDriver {
   Status SetNodeSlowdown(int node_index, double factor) override;
   Status SnapshotNodeDisk(int node_index) override;
   Status CorruptNodeDisk(int node_index, uint64_t seed) override;
-  std::optional<int> FindMetadataLeader() override { return leader_index_; }
+  std::optional<int> FindMetadataLeader(int cell_index) override;
   void KillControlHost(int host_index) override;
   Status RestartControlHost(int host_index) override;
   void SetControlHostPaused(int host_index, bool is_paused) override;
   void SetMetadataMemberStalled(int host_index, bool is_stalled) override;
   Status SetSimulatedFault(const WorkloadEvent& event, const NodeEventRecord& targets,
                            bool is_active) override;
+  Status SetDeploymentFault(const WorkloadEvent& event, uint32_t event_index, bool is_active) override;
   Status SaveMetadataBackup() override;
   Status RestoreMetadataBackup() override;
   std::optional<ResourceSampleRecord> MeasureResources() override { return std::nullopt; }
@@ -92,45 +108,27 @@ class SimulatedCluster : public ClusterDriver {
     simulation::SimulatedDisk::Snapshot old_disk;
     TimeDelta clock_offset{};
   };
-  struct MonitorProcess {
-    std::unique_ptr<DatagramSocket> socket;
-    std::optional<Messenger> messenger;
-    std::optional<Monitor> monitor;
-    std::optional<MetadataProxy> proxy;
-    std::optional<ProxyServer> proxy_server;
-  };
-  struct ControlHost {
-    simulation::SimulatedHost& host;
-    ClusterKeyRings keys;
-    Counters counters;
-    std::unique_ptr<MonitorProcess> process;
-    bool is_paused = false;
-    bool is_cut_off = false;
-    bool is_member_stalled = false;
-
-    bool IsVoting() const { return process && !is_paused && !is_cut_off && !is_member_stalled; }
-  };
 
   void StartNode(int node_index);
-  void StartMonitor(int host_index);
-  bool HasControlQuorum() const;
-  void UpdateMetadataAvailability();
-  void ElectMetadataLeader();
+  SimulatedControlPlane& GetControlPlane(int host_index) {
+    return control_planes_.at(DeploymentLayout::GetCellOfControlHost(host_index));
+  }
+  void UpdateDirectoryAccess();
 
   simulation::SimulatedWorld& world_;
   const WorkloadCluster config_;
+  const DeploymentLayout layout_;
   const MediaSample* const sample_;
   const WebhookTransportFactory create_webhook_transport_;
   ClusterEndpoints endpoints_;
-  std::vector<SocketAddress> monitor_addresses_;
-  std::deque<ControlHost> control_hosts_;
-  std::deque<NodeHost> nodes_;
+  simulation::SimulatedHost& operator_host_;       // Never fails.
+  std::vector<simulation::SimulatedHost*> hosts_;  // The nodes, then the control hosts.
   std::optional<ClusterConditions> conditions_;
-  simulation::SimulatedHost& operator_host_;  // Never fails.
-  std::optional<int> leader_index_ = 0;
-  uint32_t cluster_generation_ = 0;
+  std::optional<SimulatedDirectory> directory_;       // Absent with one cell.
+  std::deque<SimulatedControlPlane> control_planes_;  // By cell.
+  std::deque<NodeHost> nodes_;
+  std::map<int, WorkloadEvent> region_partitions_;  // Of `SetRegionPartitioned`.
   std::optional<simulation::SimulatedMetadataService::Snapshot> metadata_backup_;
-  Timer election_timer_;
 };
 
 }  // namespace ronde::tools

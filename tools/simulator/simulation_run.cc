@@ -103,15 +103,20 @@ Status RunPlanInWorld(RunHistory& history, const SimulationOptions& options,
   if (const Status status = StoreRecordings(world, cluster, workload.cluster); !status) return status;
 
   sample.start_time = world.GetNow();
+  const int region_count = cluster.GetLayout().CountRegions();
+  const size_t max_host_count = kMaxClientHostCount + workload.cluster.node_count / kNodesPerExtraClientHost;
+  // In each region.
   const size_t host_count =
-      is_sharded
-          ? std::clamp<size_t>(history.clients.size() / kMinClientsPerHost, 1,
-                               kMaxClientHostCount + workload.cluster.node_count / kNodesPerExtraClientHost)
-          : 1;
+      is_sharded ? std::max<size_t>(1, std::min(history.clients.size() / kMinClientsPerHost, max_host_count) /
+                                           region_count)
+                 : 1;
   std::deque<HostedClients> clients;
-  for (size_t host_index = 0; host_index < host_count; ++host_index)
-    clients.emplace_back(cluster.AddClientHost(), cluster.GetEndpoints(), sample, history, host_index,
-                         host_count);
+  for (int region_index = 0; region_index < region_count; ++region_index) {
+    for (size_t host_index = 0; host_index < host_count; ++host_index) {
+      clients.emplace_back(cluster.AddClientHost(region_index), cluster.GetEndpoints(), sample, history,
+                           ClientPartition{host_index, host_count, region_index});
+    }
+  }
   simulation::SimulatedHost& host = world.AddSerialHost();
   const RunClock clock(host, world.GetNow());
   const Registration logging = LogWithRunTime(clock);
@@ -121,9 +126,9 @@ Status RunPlanInWorld(RunHistory& history, const SimulationOptions& options,
     webhook_address = host.GetAddress(kWebhookPort);
     webhook_service = host.ServeHttp(kWebhookPort, *receiver);
   }
-  FaultSampler fault_sampler(host, cluster, coordinator, sample, history,
-
-                             [&](ClientIndex index) { clients[index % host_count].StartMedia(index); });
+  FaultSampler fault_sampler(host, cluster, coordinator, sample, history, [&](ClientIndex index) {
+    clients[history.plan.clients[index].region_index * host_count + index % host_count].StartMedia(index);
+  });
   std::optional<LoadModel> load_model;
   if (is_sharded) load_model.emplace(world, cluster, sample, history);
   while (!coordinator.IsFinished()) world.RunFor(kStepDuration);

@@ -84,6 +84,10 @@ std::vector<PlannedClient> DrawMembers(const CallGroup& group, const MemberCount
   if (random.DrawBernoulli(group.screen_share) && !screen_candidates.empty()) {
     members[screen_candidates[random.DrawIndex(screen_candidates.size())]].has_screen = true;
   }
+  if (group.region_shares.empty()) return members;
+  const boost::random::discrete_distribution<> regions(group.region_shares.begin(),
+                                                       group.region_shares.end());
+  for (PlannedClient& member : members) member.region_index = random.DrawWeighted(regions);
   return members;
 }
 

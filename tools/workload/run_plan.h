@@ -33,11 +33,12 @@ struct PlannedClient {
   // When the API is asked to mute the source. The client goes on sending it.
   std::optional<RunTime> microphone_mute_time;
   std::optional<RunTime> camera_mute_time;
+  uint8_t region_index = 0;
 
   RunTime GetDisconnectTime() const { return disconnect_time.value_or(leave_time); }
 
   RONDE_SERIALIZE(call_index, kind, has_camera, has_screen, is_muted, join_time, leave_time, disconnect_time,
-                  microphone_mute_time, camera_mute_time)
+                  microphone_mute_time, camera_mute_time, region_index)
 };
 
 struct SpeakerTurn {

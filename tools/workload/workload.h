@@ -31,8 +31,26 @@ enum class WorkloadEncoder : uint8_t {
   kSoftware,  // Senders replay encoded footage, and nodes decode, compose and encode real pixels.
 };
 
+struct WorkloadRegion {
+  std::string name;
+  int cell_count = 1;
+  int node_count = 0;  // Of all its cells.
+
+  RONDE_SERIALIZE(name, cell_count, node_count)
+};
+
+struct RegionLink {
+  int first_region = 0;
+  int second_region = 0;
+  TimeDelta round_trip{};
+  double loss_percent = 0;  // In each direction.
+
+  RONDE_SERIALIZE(first_region, second_region, round_trip, loss_percent)
+};
+
+// DeploymentLayout derives the position of each host.
 struct WorkloadCluster {
-  int node_count = 0;
+  int node_count = 0;  // Of all regions.
   int zone_count = 3;
   int encoder_slots = 24;  // Per node.
   double burn_ns_per_pixel = 9.5;
@@ -44,13 +62,21 @@ struct WorkloadCluster {
   bool has_explicit_encoder_slots = false;  // The file sets `encoder_slots`.
   int stored_recording_count = 0;           // Closed before a simulation starts.
   std::optional<int> node_packet_rate;      // Sent and received per second, in a simulation.
+  std::vector<WorkloadRegion> regions;      // Empty for a single cell.
+  std::vector<RegionLink> region_links;     // One for each pair of regions.
 
+  int CountCells() const {
+    int count = regions.empty() ? 1 : 0;
+    for (const WorkloadRegion& region : regions) count += region.cell_count;
+    return count;
+  }
   PlacementStrategy GetNodePlacement() const {
     return placement < WorkloadPlacement::kSpread ? PlacementStrategy::kTogether : PlacementStrategy::kSpread;
   }
 
   RONDE_SERIALIZE(node_count, zone_count, encoder_slots, burn_ns_per_pixel, node_core_count, node_link_rate,
-                  encoder, has_explicit_encoder_slots, stored_recording_count, node_packet_rate)
+                  encoder, has_explicit_encoder_slots, stored_recording_count, node_packet_rate, regions,
+                  region_links)
 };
 
 struct TimeDeltaRange {
@@ -92,11 +118,13 @@ struct CallGroup {
   bool has_room_transport_feedback = true;
   // If set, a screen share is static: it sends a frame at this interval, and keyframes on request.
   std::optional<TimeDelta> slide_interval;
+  std::vector<double> region_shares;  // Of the members, by region. Empty: all are in the first region.
+  std::optional<int> home_region;     // The region to which the calls are pinned.
 
   RONDE_SERIALIZE(name, call_count, members, min_size, max_size, size_exponent, mix, senders, camera_share,
                   screen_share, recorded_share, view, mean_speaker_turn, start, join_spread, length,
                   churn_per_minute, encoder_node, screen_layer_count, stops_recordings, repeated_group_index,
-                  has_room_nack, has_room_transport_feedback, slide_interval)
+                  has_room_nack, has_room_transport_feedback, slide_interval, region_shares, home_region)
 };
 
 enum class EventAction : uint8_t {
@@ -130,6 +158,10 @@ enum class EventAction : uint8_t {
   kEndCall,
   kDriftClock,
   kIgnoreKeyframeRequests,
+  kKillCell,
+  kPartitionRegion,
+  kImpairRegionLink,
+  kKillDirectory,
 };
 
 enum class EventTarget : uint8_t {
@@ -150,7 +182,7 @@ enum class ImpairedDirection : uint8_t { kUp, kDown, kBoth };
 enum class EventDisk : uint8_t { kKept, kEmpty, kOld };
 
 // The names of the file format, indexed by the enums above.
-inline constexpr std::array<std::string_view, 30> kEventActionNames = {
+inline constexpr std::array<std::string_view, 34> kEventActionNames = {
     "limit_link",     "impair_link",        "drop_link",
     "skew_clock",     "request_keyframes",  "kill_node",
     "pause_node",     "partition_node",     "drain_node",
@@ -160,7 +192,9 @@ inline constexpr std::array<std::string_view, 30> kEventActionNames = {
     "partition_zone", "slow_disk",          "partition_metadata",
     "slow_node",      "stall_watch",        "stall_metadata",
     "fail_sync",      "remove_participant", "mute_participant",
-    "end_call",       "drift_clock",        "ignore_keyframe_requests"};
+    "end_call",       "drift_clock",        "ignore_keyframe_requests",
+    "kill_cell",      "partition_region",   "impair_region_link",
+    "kill_directory"};
 inline constexpr std::array<std::string_view, 10> kEventTargetNames = {
     "random", "most_encodes", "most_participants", "zone",  "encoder", "controller",
     "source", "relay",        "replica",           "oldest"};
@@ -171,9 +205,15 @@ inline std::string_view GetName(EventTarget target) { return kEventTargetNames.a
 constexpr bool IsModeration(EventAction action) {
   return action >= EventAction::kRemoveParticipant && action <= EventAction::kEndCall;
 }
+// True for each action that needs regions or several cells.
+constexpr bool IsDeploymentAction(EventAction action) { return action >= EventAction::kKillCell; }
+constexpr bool AffectsRegionLinks(EventAction action) {
+  return action == EventAction::kPartitionRegion || action == EventAction::kImpairRegionLink;
+}
 // True for each action that selects clients.
 constexpr bool IsClientAction(EventAction action) {
-  return action < EventAction::kKillNode || action >= EventAction::kRemoveParticipant;
+  return action < EventAction::kKillNode ||
+         (action >= EventAction::kRemoveParticipant && !IsDeploymentAction(action));
 }
 constexpr bool SelectsControlHosts(EventAction action) {
   return action == EventAction::kKillMetadata || action == EventAction::kStallMetadata;
@@ -182,7 +222,8 @@ constexpr bool NeedsSimulation(EventAction action) {
   return action >= EventAction::kStopMetadata && action <= EventAction::kSlowDisk;
 }
 constexpr bool SelectsNoHost(EventAction action) {
-  return action == EventAction::kStopMetadata || action == EventAction::kImpairMetadata;
+  return action == EventAction::kStopMetadata || action == EventAction::kImpairMetadata ||
+         AffectsRegionLinks(action) || action == EventAction::kKillDirectory;
 }
 
 struct WorkloadEvent {
@@ -229,11 +270,23 @@ struct WorkloadEvent {
   // Of kStopMetadata: etcd returns from a backup of this time.
   std::optional<TimeDelta> backup_time;
 
+  // A node action selects only there. `cell_index` counts in the region.
+  std::optional<int> region_index;
+  std::optional<int> cell_index;
+  int peer_region_index = 0;  // Of kImpairRegionLink.
+
+  bool AffectsRegionLink(int first, int second) const {
+    if (first == second || (region_index != first && region_index != second)) return false;
+    return action == EventAction::kPartitionRegion ||
+           (action == EventAction::kImpairRegionLink &&
+            (peer_region_index == first || peer_region_index == second));
+  }
+
   RONDE_SERIALIZE(location, time, duration, action, group_index, count, kind, share, senders_only,
                   downlink_rate, uplink_rate, direction, jitter, loss_percent, reorder_percent,
                   requests_per_second, clock_offset, target, disk, is_one_way, is_optional, delay,
                   duplicate_percent, peer_target, peer_count, slowdown_factor, muted_source, clock_rate,
-                  keyframe_interval, backup_time)
+                  keyframe_interval, backup_time, region_index, cell_index, peer_region_index)
 };
 
 // Bounds on a figure of the report. A run that misses them fails.

@@ -9,12 +9,12 @@
 #include <numeric>
 
 #include "base/config/toml_reader.h"
+#include "tools/workload/region_parser.h"
 
 namespace ronde::tools {
 namespace {
 
 constexpr double kMaxSeconds = 86'400;
-constexpr int kMaxNodeCount = 10'000;
 constexpr int kMaxCallCount = 1'000'000;
 constexpr int kMaxCallSize = 100'000;
 constexpr int kMaxKbps = 10'000'000;
@@ -65,9 +65,11 @@ MemberCounts ReadMemberCounts(TomlReader table) {
   return counts;
 }
 
-// `cluster` holds the defaults. It has nodes only if it comes from a base workload.
+// `cluster` holds the defaults. It has nodes only if it has regions, or comes from a base workload.
 WorkloadCluster ReadCluster(TomlReader table, WorkloadCluster cluster) {
   const auto base_node_count = cluster.node_count > 0 ? std::optional(cluster.node_count) : std::nullopt;
+  if (!cluster.regions.empty() && table.HasKey("nodes"))
+    table.ReportError("nodes", "cannot be combined with `[[regions]]`, which have their own");
   cluster.node_count = table.ReadInteger("nodes", 1, kMaxNodeCount, base_node_count);
   cluster.zone_count = table.ReadInteger("zones", 1, kMaxNodeCount, cluster.zone_count);
   cluster.encoder_slots = table.ReadInteger("encoder_slots", 0, 1000, cluster.encoder_slots);
@@ -169,6 +171,7 @@ CallGroup ReadCallGroup(TomlReader& table, const Workload& workload) {
   if (table.HasKey("length_s")) group.length = ReadSecondsRange(table, "length_s", 0.001);
   group.churn_per_minute = table.ReadNumber("churn_per_minute", 0, 60, 0);
   if (table.HasKey("repeats")) ReadRepeatedGroup(table, workload, group);
+  ReadGroupRegions(table, workload.cluster, group);
   if (table.HasKey("encoder_node")) {
     group.encoder_node = table.ReadInteger("encoder_node", 0, workload.cluster.node_count - 1);
   }
@@ -196,7 +199,9 @@ void ReadClientSelection(TomlReader& table, const Workload& workload, WorkloadEv
 
 void ReadNodeSelection(TomlReader& table, const Workload& workload, WorkloadEvent& event) {
   event.is_optional = table.ReadBoolean("optional", false);
-  if (SelectsNoHost(event.action) || event.action == EventAction::kPartitionZone) {
+  ReadEventScope(table, workload.cluster, event);
+  if (SelectsNoHost(event.action) || event.action == EventAction::kPartitionZone ||
+      event.action == EventAction::kKillCell) {
     event.count = 1;
     event.target = EventTarget::kZone;
     return;
@@ -284,6 +289,11 @@ void ReadActionParameters(TomlReader& table, WorkloadEvent& event) {
       event.jitter = ReadDelay(table, "jitter_ms", 0);
       event.loss_percent = table.ReadNumber("loss_percent", 0, 100, 0);
       break;
+    case EventAction::kImpairRegionLink:
+      RequireAnyKey(table, {"jitter_ms", "loss_percent"});
+      event.jitter = ReadDelay(table, "jitter_ms", 0);
+      event.loss_percent = table.ReadNumber("loss_percent", 0, 100, 0);
+      break;
     case EventAction::kStopMetadata:
       if (!table.HasKey("backup_s")) break;
       event.backup_time = RoundSeconds(table.ReadNumber("backup_s", 0, ToSeconds(event.time)));
@@ -325,6 +335,8 @@ WorkloadEvent ReadEvent(TomlReader& table, const Workload& workload) {
     ReadNodeSelection(table, workload, event);
   }
   ReadActionParameters(table, event);
+  if (event.backup_time && workload.cluster.CountCells() > 1)
+    table.ReportError("backup_s", "needs a single cell");
   if (IsModeration(event.action) && event.duration) table.ReportError("for_s", "the action has no undo");
   return event;
 }
@@ -365,6 +377,8 @@ void ReadBase(TomlReader& root, std::string_view file_name, const WorkloadOverri
 void ValidateBaseGroups(TomlReader& root, const Workload& workload) {
   for (const CallGroup& group : workload.groups) {
     RequireBeforeEnd(root, "base", group.start.max, workload);
+    if (root.HasKey("regions") && (!group.region_shares.empty() || group.home_region))
+      root.ReportError("regions", fmt::format("the base's group {:?} names the base's regions", group.name));
     if (group.encoder_node < workload.cluster.node_count) continue;
     root.ReportError("base", fmt::format("encoder_node={} is not less than nodes={}", *group.encoder_node,
                                          workload.cluster.node_count));
@@ -392,7 +406,14 @@ Status ApplyOverrides(const WorkloadOverrides& overrides, Workload& workload) {
   stored_count = static_cast<int>(std::lround(stored_count * overrides.scale));
   int& node_count = workload.cluster.node_count;
   if (overrides.scale != 1) {
-    node_count = std::max<int>(kMinScaledNodeCount, std::lround(node_count * overrides.scale));
+    const auto scale_nodes = [&](int count, int cell_count) {
+      return std::max<int>(kMinScaledNodeCount * cell_count, std::lround(count * overrides.scale));
+    };
+    node_count = workload.cluster.regions.empty() ? scale_nodes(node_count, 1) : 0;
+    for (WorkloadRegion& region : workload.cluster.regions) {
+      region.node_count = scale_nodes(region.node_count, region.cell_count);
+      node_count += region.node_count;
+    }
     if (node_count > kMaxNodeCount) {
       return Error{ErrorCode::kInvalidArgument, fmt::format("--scale={} gives {} nodes; the limit is {}",
                                                             overrides.scale, node_count, kMaxNodeCount)};
@@ -432,6 +453,7 @@ Result<Workload> ParseWorkload(std::string_view text, std::string_view file_name
   workload.has_overlapping_faults = root->ReadBoolean("overlapping_faults", false);
   if (root->HasKey("media_share")) workload.media_share = root->ReadNumber("media_share", 0, 1);
   ReadBase(*root, file_name, overrides, read_file, workload);
+  ReadRegions(*root, workload.cluster);
   workload.cluster = ReadCluster(root->ReadTable("cluster"), workload.cluster);
   ValidateBaseGroups(*root, workload);
   for (TomlReader& table : root->ReadTables("calls"))
