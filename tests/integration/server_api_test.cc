@@ -350,6 +350,26 @@ TEST_F(ServerApiTest, ExplainsDeliveryLateTilesAndFailover) {
   EXPECT_THAT(ListTimeline(), IsSupersetOf({"node_failed", "rendition_moved"}));
 }
 
+TEST_F(ServerApiTest, ExplainsTheFailureOfANodeThatOnlyEncodes) {
+  api_node_index_ = RequestJson("POST", "/v1/calls/call/placement").at("node_id").to_number<int>();
+  const int encoder_index = (api_node_index_ + 1) % kNodeCount;
+  ScriptedParticipant& alice = participants_.emplace_back(client_host_, cluster_.GetEndpoints(), "call", "");
+  alice.join_token = CreateJoinToken({.call_id = "call",
+                                      .identity = "alice",
+                                      .encoder_node = NodeId(encoder_index),
+                                      .expiry_time = client_host_.GetWallTime() + 1h},
+                                     cluster_.GetEndpoints().keys.token_key);
+  alice.Connect(api_node_index_);
+  RequestJson("POST", "/v1/recordings", R"({"call_id": "call"})");
+  world_.RunFor(3s);
+  ASSERT_EQ(FindController(), api_node_index_);
+  ASSERT_EQ(RequestJson("GET", "/v1/calls/call").at("composite_node"), encoder_index);
+
+  cluster_.KillNode(encoder_index);
+  world_.RunFor(3s);
+  EXPECT_THAT(ListTimeline(), IsSupersetOf({"node_failed", "rendition_moved"}));
+}
+
 class ServerApiWithoutSlotsTest : public ServerApiTest {
  protected:
   ServerApiWithoutSlotsTest() : ServerApiTest(0) {}

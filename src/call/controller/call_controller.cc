@@ -262,6 +262,11 @@ Status CallController::PublishData(const DataMessage& message) {
 }
 
 void CallController::HandleNodeRevoked(NodeIdentity node) {
+  const auto is_encoded_there = [&](const RenditionStatus& status) {
+    return status.location && status.location->origin == node;
+  };
+  if (std::ranges::any_of(state_.renditions, is_encoded_there))
+    AddTimelineEvent(TimelineEventType::kNodeFailed, node.id, "encoder");
   renditions_.HandleNodeRevoked(node);
   if (const auto edge = edges_.find(node); edge != edges_.end()) {
     // A node that has drained has reported that it has no connections.
