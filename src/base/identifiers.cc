@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "base/tenant.h"
+
 namespace ronde {
 
 Status ValidateCallId(std::string_view call_id) {
@@ -11,10 +13,12 @@ Status ValidateCallId(std::string_view call_id) {
     return Error{ErrorCode::kInvalidArgument,
                  fmt::format("call_id has {} characters, expected 1 to {}", call_id.size(), kMaxLength)};
   }
-  if (call_id.front() == '.' || call_id.find_first_not_of(kAlphabet) != std::string_view::npos) {
+  const std::string_view name = RemoveTenant(call_id);
+  if ((name != call_id && !ValidateTenant(GetTenant(call_id))) || name.empty() || name.front() == '.' ||
+      name.find_first_not_of(kAlphabet) != std::string_view::npos) {
     return Error{ErrorCode::kInvalidArgument,
                  fmt::format("call_id={:?} must consist of letters, digits, '_', '-' and '.', and must not "
-                             "start with '.'",
+                             "start with '.'; a tenant and '~' may precede that",
                              call_id)};
   }
   return kOk;

@@ -1,9 +1,7 @@
 #include <fmt/format.h>
-#include <sys/stat.h>
-#include <unistd.h>
 
 #include "cli/command.h"
-#include "platform/files.h"
+#include "cli/key_file_commands.h"
 #include "platform/toml_file.h"
 #include "server/configuration/etcd_certificates.h"
 #include "server/configuration/process_config.h"
@@ -67,16 +65,6 @@ Result<int> ValidateFiles(const std::vector<std::string>& paths) {
   return exit_code;
 }
 
-Result<int> GenerateKeyFile(const Path& path) {
-  if (std::filesystem::exists(path)) {
-    return Error(ErrorCode::kConflict,
-                 fmt::format("{} exists, and new keys would lock its cluster out", path.native()));
-  }
-  const Status status = WriteWholeFile(path, FormatClusterKeys(GenerateClusterKeys()), 0600);
-  if (!status) return status.GetError();
-  return 0;
-}
-
 Result<int> GenerateCertificates(const Path& directory, const std::vector<std::string>& hosts) {
   std::vector<HostAddress> addresses;
   for (const std::string& host : hosts) {
@@ -89,52 +77,6 @@ Result<int> GenerateCertificates(const Path& directory, const std::vector<std::s
   for (const HostAddress& address : addresses)
     fmt::print("{}: for that etcd member\n", (directory / address.host).native());
   return 0;
-}
-
-struct RotationOptions {
-  std::string path;
-  std::string step_name;
-  std::vector<std::string> key_names{kKeyNames.begin(), kKeyNames.end()};
-};
-
-const std::map<std::string, RotationStep>& GetRotationSteps() {
-  static const std::map<std::string, RotationStep> kSteps = {{"stage", RotationStep::kStage},
-                                                             {"activate", RotationStep::kActivate},
-                                                             {"retire", RotationStep::kRetire}};
-  return kSteps;
-}
-
-Result<int> RotateKeyFile(const RotationOptions& options) {
-  Result<ClusterKeys> keys = LoadClusterKeys(options.path);
-  if (!keys) return keys.GetError();
-  for (const std::string& name : options.key_names) {
-    const Status status = RotateKey(*keys, name, GetRotationSteps().at(options.step_name));
-    if (!status) return status.GetError();
-  }
-  // The service user must still be able to read the file.
-  struct stat attributes{};
-  const char* path = options.path.c_str();
-  if (stat(path, &attributes) != 0) return MakeSystemError("stat", path);
-  if (const Status status = WriteWholeFile(path, FormatClusterKeys(*keys), 0600); !status)
-    return status.GetError();
-  if (chown(path, attributes.st_uid, attributes.st_gid) != 0 || chmod(path, attributes.st_mode) != 0)
-    return MakeSystemError("restore the owner and mode of", path);
-  fmt::print("Copy {} to every node and monitor. Each then logs: keys loaded fingerprint={}\n", path,
-             ComputeKeyFingerprint(*keys));
-  return 0;
-}
-
-void AddRotateKeysSubcommand(CLI::App& config) {
-  CLI::App& rotate = *config.add_subcommand("rotate-keys", "Take the next step of a key rotation");
-  const auto options = std::make_shared<RotationOptions>();
-  rotate.add_option("step", options->step_name, "In turn: stage, activate, retire")
-      ->required()
-      ->transform(CLI::IsMember(GetRotationSteps(), CLI::ignore_case));
-  rotate.add_option("file", options->path, "The key file to change")->required();
-  rotate.add_option("--key", options->key_names, "Rotate only this key")
-      ->allow_extra_args(false)
-      ->transform(CLI::IsMember(options->key_names, CLI::ignore_case));
-  SetCommandHandler(rotate, [options] { return RotateKeyFile(*options); });
 }
 
 void AddCertificatesSubcommand(CLI::App& config) {
@@ -159,12 +101,7 @@ void AddConfigCommand(CLI::App& app) {
   validate.add_option("files", *paths, "Node, monitor or key files")->required();
   SetCommandHandler(validate, [paths] { return ValidateFiles(*paths); });
 
-  CLI::App& generate = *config.add_subcommand("generate-keys", "Create the key file of a new cluster");
-  const auto path = std::make_shared<std::string>();
-  generate.add_option("file", *path, "The file to create")->required();
-  SetCommandHandler(generate, [path] { return GenerateKeyFile(*path); });
-
-  AddRotateKeysSubcommand(config);
+  AddKeyFileSubcommands(config);
   AddCertificatesSubcommand(config);
 }
 

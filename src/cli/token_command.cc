@@ -11,6 +11,7 @@ namespace {
 struct TokenOptions {
   ClusterClient client;
   JoinClaims claims;
+  std::string key_name;
   int lifetime_s = 3600;
   bool print_url = false;
 };
@@ -22,7 +23,16 @@ Result<int> PrintToken(const TokenOptions& options) {
   if (const Status status = ValidateJoinClaims(claims); !status) return status.GetError();
   const Result<ClusterKeys> keys = options.client.LoadKeys();
   if (!keys) return keys.GetError();
-  std::string output = CreateJoinToken(claims, keys->token_key);
+  const ScopedKey* key = keys->scoped_keys.FindByName(options.key_name);
+  if (key == nullptr && !options.key_name.empty())
+    return Error{ErrorCode::kNotFound,
+                 fmt::format("the key file has no key with name={:?}", options.key_name)};
+  std::string output =
+      CreateJoinToken(claims, key != nullptr ? key->secret : keys->token_key, options.key_name);
+  if (const auto verified =
+          VerifyJoinToken(output, ClusterKeyRings(*keys).token_key, *claims.issue_time - 1s);
+      !verified)
+    return verified.GetError();
   if (options.print_url) {
     const Result<std::string> url = options.client.LoadPublicUrl(std::hash<std::string>()(claims.identity));
     if (!url) return url.GetError();
@@ -51,6 +61,7 @@ void AddTokenCommand(CLI::App& app) {
                   "Allow the participant to start and stop recording");
   create.add_flag("--no-publish{false}", options->claims.can_publish,
                   "Allow the participant only to watch and listen");
+  create.add_option("--key", options->key_name, "Sign with this scoped key instead of token_key");
   create.add_flag("--url", options->print_url, "Print the URL of the meeting page with the token");
   options->client.AddOptions(create);
   SetCommandHandler(create, [options] { return PrintToken(*options); });

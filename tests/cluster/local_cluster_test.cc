@@ -142,6 +142,25 @@ TEST_F(LocalClusterTest, RevokesNodeThatIsKilledWithEtcdLeader) {
       [&] { ASSERT_TRUE(cluster->RestartNode(1)); });
 }
 
+TEST_F(LocalClusterTest, AddsAndRemovesAScopedKeyWithoutARestart) {
+  const std::filesystem::path key_file = directory.GetPath() / "keys.toml";
+  const std::string output = RunCommand({"config", "add-key", key_file, "prometheus", "--scope", "metrics"});
+  const std::string secret = LoadClusterKeys(key_file)->scoped_keys.GetKeysByName().at("prometheus").secret;
+  EXPECT_THAT(output, ::testing::HasSubstr(secret));
+  EXPECT_THAT(RunCommand({"config", "list-keys", key_file}),
+              ::testing::ContainsRegex("prometheus .* metrics"));
+  const auto get_status = [&](const char* target) {
+    const auto response =
+        client.SendRequestAndWait(cluster->GetHttpAddresses()[0], {"GET", target, "Bearer " + secret}, 5s);
+    return response ? response->status : 0;
+  };
+  EXPECT_TRUE(WaitUntil([&] { return get_status("/metrics") == 200; }));
+  EXPECT_EQ(get_status("/v1/recordings"), 403);
+
+  RunCommand({"config", "remove-key", key_file, "prometheus"});
+  EXPECT_TRUE(WaitUntil([&] { return get_status("/metrics") == 401; }));
+}
+
 TEST_F(LocalClusterTest, RotatesAllKeysWithoutARestart) {
   const ClusterKeys old_keys = cluster->GetKeys();
   const boost::json::value incarnation = GetNodeField(0, "incarnation");

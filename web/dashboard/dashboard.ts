@@ -48,7 +48,7 @@ async function signIn(form: HTMLElement): Promise<void> {
     const text =
       error instanceof ApiError && error.status !== 401
         ? `Cannot sign in: ${error.message}`
-        : "This is not the cluster's api_key.";
+        : "This is not the cluster's api_key, nor one of its scoped keys.";
     showContent("key-error", createAlert("error", text));
     form.inert = false;
     getElement("key").focus();

@@ -1,6 +1,6 @@
 #include "base/auth/cluster_keys.h"
 
-#include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <openssl/crypto.h>
 #include <openssl/rand.h>
 
@@ -62,18 +62,48 @@ std::vector<std::string> ListAcceptedKeys(const ClusterKeys& keys, std::string_v
   return accepted_keys;
 }
 
+void ReadScopedKey(TomlReader& table, ClusterKeys& keys) {
+  ScopedKey key{table.ReadString("name"), table.ReadString("secret"), table.ReadString("tenant", "")};
+  // An empty value, as from a template's unset variable, must not give the key every tenant's calls.
+  if (table.HasKey("tenant") && key.tenant.empty()) table.ReportError("tenant", "expected a name");
+  const Result<std::set<Scope>> scopes = ParseScopes(table.ReadStrings("scopes"));
+  if (!scopes) return table.ReportError("scopes", scopes.GetError().message);
+  key.scopes = *scopes;
+  if (const Status status = AddScopedKey(keys, std::move(key)); !status)
+    table.ReportError("name", status.GetError().message);
+}
+
+std::string FormatScopedKey(const ScopedKey& key) {
+  return fmt::format("\n[[keys]]\nname = {:?}\nsecret = {:?}\n{}scopes = {}\n", key.name, key.secret,
+                     key.tenant.empty() ? "" : fmt::format("tenant = {:?}\n", key.tenant),
+                     ListScopeNames(key));
+}
+
 }  // namespace
 
 void ClusterKeyRings::ReplaceKeys(const ClusterKeys& keys) {
   token_key.ReplaceKeys(ListAcceptedKeys(keys, "token_key"));
   api_key.ReplaceKeys(ListAcceptedKeys(keys, "api_key"));
   cluster_key.ReplaceKeys(ListAcceptedKeys(keys, "cluster_key"));
+  const auto scoped_keys = std::make_shared<const ScopedKeys>(keys.scoped_keys);
+  token_key.ReplaceScopedKeys(scoped_keys);
+  api_key.ReplaceScopedKeys(scoped_keys);
 }
 
 ClusterKeys GenerateClusterKeys() {
   return {.token_key = EncodeBase64Url(AsText(GenerateSecret())),
           .api_key = EncodeBase64Url(AsText(GenerateSecret())),
           .cluster_key = GenerateSecret()};
+}
+
+Status AddScopedKey(ClusterKeys& keys, ScopedKey key) {
+  const auto is_same_secret = [&](const auto& entry) { return entry.second == key.secret; };
+  if (std::ranges::any_of(kKeyNames, [&](auto name) { return GetKeyText(keys, name) == key.secret; }) ||
+      std::ranges::any_of(keys.overlapping_keys, is_same_secret)) {
+    return Error{ErrorCode::kInvalidArgument,
+                 fmt::format("the key with name={:?} has one of the administrator's secrets", key.name)};
+  }
+  return keys.scoped_keys.AddKey(std::move(key));
 }
 
 Status RotateKey(ClusterKeys& keys, const std::string& name, RotationStep step) {
@@ -107,6 +137,7 @@ std::string FormatClusterKeys(const ClusterKeys& keys) {
   for (const std::string_view name : kKeyNames)
     file += fmt::format("{} = {:?}\n", name, GetKeyText(keys, name));
   for (const auto& [name, text] : keys.overlapping_keys) file += fmt::format("{} = {:?}\n", name, text);
+  for (const auto& [name, key] : keys.scoped_keys.GetKeysByName()) file += FormatScopedKey(key);
   return file;
 }
 
@@ -122,6 +153,7 @@ Result<ClusterKeys> ParseClusterKeys(std::string_view text, std::string file_nam
         keys.overlapping_keys[overlapping_name] = ReadKeyText(*reader, overlapping_name);
     }
   }
+  for (TomlReader& table : reader->ReadTables("keys")) ReadScopedKey(table, keys);
   if (const Status status = reader->Finish(); !status) return status.GetError();
   return keys;
 }

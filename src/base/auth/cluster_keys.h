@@ -6,6 +6,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/auth/scoped_keys.h"
 #include "base/crypto/key_ring.h"
 #include "base/result.h"
 
@@ -19,6 +20,7 @@ struct ClusterKeys {
   // Accepted during a rotation. The map's key is the name in the key file, such as "next_token_key" or
   // "previous_api_key", and the value is the text there.
   std::map<std::string, std::string> overlapping_keys;
+  ScopedKeys scoped_keys;
 
   bool operator==(const ClusterKeys&) const = default;
 };
@@ -37,6 +39,9 @@ struct ClusterKeyRings {
 };
 
 ClusterKeys GenerateClusterKeys();
+
+// Fails if `key` is invalid, or if it repeats a name or any secret of `keys`.
+Status AddScopedKey(ClusterKeys& keys, ScopedKey key);
 
 // Each step must reach every process before the next one starts.
 enum class RotationStep {

@@ -10,6 +10,7 @@
 
 #include "base/auth/base64.h"
 #include "base/auth/cluster_keys.h"
+#include "base/tenant.h"
 
 namespace ronde {
 namespace {
@@ -41,14 +42,15 @@ std::string SignToken(std::string_view encoded_header, std::string_view payload,
 }
 
 // Returns the decoded payload of "header.payload.signature".
-Result<std::string> VerifySignature(std::string_view token, const KeyRing& keys) {
+Result<std::string> VerifySignature(std::string_view token, const KeyRing& keys,
+                                    std::string_view key_description = "the cluster's token_key") {
   if (std::ranges::count(token, '.') != 2) return MakeTokenError("expected three parts separated by '.'");
   const std::string_view signed_text = token.substr(0, token.rfind('.'));
   const auto is_signed_with = [&](std::string_view key) {
     return AreSecretsEqual(token.substr(signed_text.size() + 1), ComputeSignature(signed_text, key));
   };
   if (!keys.VerifyWithAnyKey(is_signed_with))
-    return MakeTokenError("the signature does not match the cluster's token_key");
+    return MakeTokenError(fmt::format("the signature does not match {}", key_description));
   std::optional<std::string> payload = DecodeBase64Url(signed_text.substr(signed_text.find('.') + 1));
   if (!payload) return MakeTokenError("the payload is not base64url");
   return std::move(*payload);
@@ -84,6 +86,39 @@ json::object ParseObjectOrEmpty(std::string_view text) {
   json::error_code error;
   json::value value = json::parse(text, error);
   return value.is_object() ? std::move(value.get_object()) : json::object();
+}
+
+// A token of a release without scoped keys may have any "kid", so an unknown one selects `token_key`.
+const ScopedKey* FindSigningKey(const json::value& key_name, const KeyRing& token_key) {
+  const ScopedKeys* keys = token_key.GetScopedKeys();
+  return keys != nullptr && key_name.is_string() ? keys->FindByName(key_name.get_string()) : nullptr;
+}
+
+Result<std::string> VerifyJoinSignature(std::string_view token, const json::value& key_name,
+                                        const KeyRing& token_key) {
+  if (const ScopedKey* key = FindSigningKey(key_name, token_key))
+    return VerifySignature(token, key->secret, fmt::format("the key with name={}", key->name));
+  if (!key_name.is_string()) return VerifySignature(token, token_key);
+  return VerifySignature(token, token_key,
+                         fmt::format("the cluster's token_key, and the cluster has no key with name={:?}",
+                                     std::string_view(key_name.get_string()).substr(0, kMaxNameSize)));
+}
+
+// A token grants nothing that its key may not do.
+Status RestrictClaims(const ScopedKey& key, JoinClaims& claims) {
+  const auto refuse = [&](std::string_view action, Scope scope) {
+    return MakeTokenError(
+        fmt::format("the key with name={} needs scope={} to {}", key.name, GetName(scope), action));
+  };
+  if (!key.scopes.contains(Scope::kTokens)) return refuse("sign tokens", Scope::kTokens);
+  if (claims.can_record && !key.scopes.contains(Scope::kRecordingsWrite))
+    return refuse(R"(grant "can_record")", Scope::kRecordingsWrite);
+  if (claims.encoder_node && !key.scopes.contains(Scope::kClusterWrite))
+    return refuse(R"(set "encoder_node")", Scope::kClusterWrite);
+  Result<std::string> call_id = QualifyId(key.tenant, claims.call_id);
+  if (!call_id) return MakeTokenError(call_id.GetError().message);
+  claims.call_id = *std::move(call_id);
+  return kOk;
 }
 
 // Reads claims and keeps the first problem. A null claim counts as absent.
@@ -157,7 +192,7 @@ Status ValidateJoinClaims(const JoinClaims& claims) {
   return ValidateCallId(claims.call_id);
 }
 
-std::string CreateJoinToken(const JoinClaims& claims, std::string_view token_key) {
+std::string CreateJoinToken(const JoinClaims& claims, std::string_view token_key, std::string_view key_name) {
   json::object payload = {
       {"call", claims.call_id},
       {"sub", claims.identity},
@@ -169,7 +204,9 @@ std::string CreateJoinToken(const JoinClaims& claims, std::string_view token_key
   if (claims.encoder_node) payload["encoder_node"] = ToInteger(*claims.encoder_node);
   if (claims.can_record) payload["can_record"] = true;
   if (!claims.can_publish) payload["can_publish"] = false;
-  return SignToken(EncodeBase64Url(R"({"alg":"HS256","typ":"JWT"})"), json::serialize(payload), token_key);
+  json::object header = {{"alg", "HS256"}, {"typ", "JWT"}};
+  if (!key_name.empty()) header["kid"] = key_name;
+  return SignToken(EncodeBase64Url(json::serialize(header)), json::serialize(payload), token_key);
 }
 
 Result<JoinClaims> VerifyJoinToken(std::string_view token, const KeyRing& token_key, WallTime now,
@@ -181,7 +218,7 @@ Result<JoinClaims> VerifyJoinToken(std::string_view token, const KeyRing& token_
   if (header["alg"] != "HS256" || header.contains("crit")) {
     return MakeTokenError(R"(expected a JWT whose header has "alg": "HS256" and no "crit")");
   }
-  const Result<std::string> payload = VerifySignature(token, token_key);
+  const Result<std::string> payload = VerifyJoinSignature(token, header["kid"], token_key);
   if (!payload) return payload.GetError();
 
   ClaimReader reader(ParseObjectOrEmpty(*payload));
@@ -201,6 +238,9 @@ Result<JoinClaims> VerifyJoinToken(std::string_view token, const KeyRing& token_
   reader.CheckAudience();
   const WallTime start_time(FromSeconds(reader.ReadNumber("nbf", kMaxUnixSeconds, false).value_or(0)));
   if (!reader.GetProblem().empty()) return MakeTokenError(reader.GetProblem());
+  if (const ScopedKey* key = FindSigningKey(header["kid"], token_key)) {
+    if (const Status status = RestrictClaims(*key, claims); !status) return status.GetError();
+  }
   if (const Status status = ValidateJoinClaims(claims); !status)
     return MakeTokenError(status.GetError().message);
   if (const Status status = CheckExpiry(claims.expiry_time, now); !status) return status.GetError();

@@ -34,10 +34,13 @@ struct JoinClaims {
 // Checks the call ID, the layout and the lengths of `identity` and `name`.
 Status ValidateJoinClaims(const JoinClaims& claims);
 
-// Returns an HS256 JSON Web Token (RFC 7519).
-std::string CreateJoinToken(const JoinClaims& claims, std::string_view token_key);
+// Returns an HS256 JSON Web Token (RFC 7519). `key_name` is that of a scoped key, whose secret is
+// `token_key`.
+std::string CreateJoinToken(const JoinClaims& claims, std::string_view token_key,
+                            std::string_view key_name = {});
 
-// Fails with kUnauthenticated and a message that names the cause. The returned claims are valid.
+// Fails with kUnauthenticated and a message that names the cause. The returned claims are valid, and their
+// call ID has its full form. A "kid" that names a scoped key selects it; any other is ignored.
 Result<JoinClaims> VerifyJoinToken(std::string_view token, const KeyRing& token_key, WallTime now,
                                    const TokenCutoff* cutoff = nullptr);
 

@@ -10,6 +10,8 @@
 
 namespace ronde {
 
+class ScopedKeys;
+
 // The key that signs or encrypts, and the others that are accepted during a rotation. Copies share their
 // keys, so a replacement reaches every holder. Used by one thread.
 class KeyRing {
@@ -30,8 +32,12 @@ class KeyRing {
 
   // `keys` starts with the new current key.
   void ReplaceKeys(std::vector<std::string> keys) {
-    if (keys != state_->keys) *state_ = {std::move(keys), state_->version + 1};
+    if (keys != state_->keys) *state_ = {std::move(keys), state_->version + 1, state_->scoped_keys};
   }
+
+  // The keys that may do a part of what this ring's keys may. Null if there are none.
+  const ScopedKeys* GetScopedKeys() const { return state_->scoped_keys.get(); }
+  void ReplaceScopedKeys(std::shared_ptr<const ScopedKeys> keys) { state_->scoped_keys = std::move(keys); }
 
   // Returns the first success of `verify(key)`, or else its failure for the current key.
   template <typename Verify>
@@ -47,6 +53,7 @@ class KeyRing {
   struct State {
     std::vector<std::string> keys;
     uint32_t version = 0;
+    std::shared_ptr<const ScopedKeys> scoped_keys;
   };
 
   std::shared_ptr<State> state_;

@@ -1,5 +1,6 @@
 #include "gateway/api/call_listing_route.h"
 
+#include "base/tenant.h"
 #include "call/state/call_keys.h"
 #include "gateway/api/call_json.h"
 #include "gateway/api/json_conversion.h"
@@ -13,6 +14,7 @@ namespace json = boost::json;
 struct CallListing {
   PageQuery query;
   std::string search;
+  std::string id_prefix;  // Of the caller's tenant.
   // How many created calls are read.
   int created_limit = 0;
   HttpResponder responder;
@@ -39,6 +41,10 @@ void RespondIfComplete(CallListing& listing) {
         calls.emplace(call_id, nullptr);
     }
   }
+  // The listing starts within the tenant's IDs, and ends with them.
+  std::erase_if(calls, [&](const auto& call) { return !call.first.starts_with(listing.id_prefix); });
+  if (survey.last_call_id && !survey.last_call_id->starts_with(listing.id_prefix))
+    survey.last_call_id.reset();
   json::array page;
   for (auto entry = calls.begin(); entry != calls.end(); ++entry) {
     if (std::ssize(page) == listing.query.limit) {
@@ -76,15 +82,17 @@ void ListCalls(ClusterSurvey& survey, MetadataStore& metadata_store, const ApiRe
   const auto search = request.query_parameters.find("search");
   const std::string search_text = search != request.query_parameters.end() ? search->second : "";
   const int created_limit = (search_text.empty() ? query->limit : kMaxPageSize) + 1;
-  const auto listing =
-      std::make_shared<CallListing>(CallListing{*query, search_text, created_limit, std::move(responder)});
-  survey.CollectCalls(query->start_after, query->limit, search_text, [listing](Survey result) {
+  const std::string id_prefix = GetTenantPrefix(request.tenant);
+  const std::string start_after = std::max(query->start_after, id_prefix);
+  const auto listing = std::make_shared<CallListing>(
+      CallListing{*query, search_text, id_prefix, created_limit, std::move(responder)});
+  survey.CollectCalls(start_after, query->limit, search_text, [listing](Survey result) {
     listing->survey = std::move(result);
     RespondIfComplete(*listing);
   });
-  const MetadataRange range{
-      std::string(kCreatedCallPrefix), true,
-      query->start_after.empty() ? "" : GetCallKey(kCreatedCallPrefix, query->start_after), created_limit};
+  const MetadataRange range{std::string(kCreatedCallPrefix), true,
+                            start_after.empty() ? "" : GetCallKey(kCreatedCallPrefix, start_after),
+                            created_limit};
   metadata_store.ExecuteTransaction({.reads = {range}}, [listing](const Result<MetadataResponse>& response) {
     listing->created_call_ids = ListCallIds(response);
     RespondIfComplete(*listing);

@@ -4,6 +4,7 @@
 
 #include <boost/json/serialize.hpp>
 
+#include "base/tenant.h"
 #include "call/controller/command_client.h"
 #include "call/protocol/control_plane_error.h"
 #include "call/protocol/controller_link.h"
@@ -205,7 +206,8 @@ CallRoutes::Response CallRoutes::ApplyChange(SettingsAction action, ApiRequest a
   Result<SettingsRequest> request = SettingsRequest::Parse(action, api_request);
   if (!request) co_return request.GetError();
   if (request->call_id.empty())
-    request->call_id = fmt::format("call-{:016x}", context_.scheduler.GenerateRandom());
+    request->call_id = fmt::format("{}call-{:016x}", GetTenantPrefix(api_request.tenant),
+                                   context_.scheduler.GenerateRandom());
   const CommandRequest::Action change = request->change;
   const Result<CommandResponse> response = co_await ExecuteCommand(context_, request->call_id, change);
   if (!response) co_return response.GetError();

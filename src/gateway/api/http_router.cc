@@ -9,6 +9,7 @@
 #include <optional>
 
 #include "base/auth/cluster_keys.h"
+#include "gateway/api/route_permissions.h"
 
 namespace ronde {
 namespace {
@@ -65,6 +66,25 @@ std::string ReadBearerCredential(std::string_view authorization) {
 Error MakeUnknownNameError(std::string_view kind, std::string_view name) {
   constexpr size_t kMaxQuotedSize = 64;
   return {ErrorCode::kInvalidArgument, fmt::format("unknown {} {:?}", kind, name.substr(0, kMaxQuotedSize))};
+}
+
+std::string FormatRoute(std::string_view method, const std::vector<std::string>& segments) {
+  return fmt::format("{} /{}", method, fmt::join(segments, "/"));
+}
+
+// Returns null for the administrator's key.
+Result<const ScopedKey*> AuthenticateRequest(const HttpRequest& request, const KeyRing& api_key) {
+  if (HasApiKey(request, api_key)) return static_cast<const ScopedKey*>(nullptr);
+  const std::string credential = ReadBearerCredential(request.authorization);
+  if (credential.empty()) {
+    return Error{ErrorCode::kUnauthenticated,
+                 R"(expected the header "Authorization: Bearer" with the api_key or a scoped key)"};
+  }
+  const ScopedKeys* scoped_keys = api_key.GetScopedKeys();
+  if (const ScopedKey* key = scoped_keys != nullptr ? scoped_keys->FindBySecret(credential) : nullptr)
+    return key;
+  return Error{ErrorCode::kUnauthenticated,
+               "the Bearer credential is wrong or retired: it is neither the api_key nor a scoped key"};
 }
 
 }  // namespace
@@ -138,8 +158,7 @@ void HttpRouter::AddRoute(std::string method, std::string_view path_pattern, Han
 std::vector<std::string> HttpRouter::ListRoutes() const {
   std::vector<std::string> descriptions;
   descriptions.reserve(routes_.size());
-  for (const Route& route : routes_)
-    descriptions.push_back(fmt::format("{} /{}", route.method, fmt::join(route.segments, "/")));
+  for (const Route& route : routes_) descriptions.push_back(FormatRoute(route.method, route.segments));
   return descriptions;
 }
 
@@ -164,15 +183,19 @@ void HttpRouter::HandleRequest(HttpRequest request, HttpResponder responder) con
       continue;
     }
     std::string credential = ReadBearerCredential(request.authorization);
-    if (route.access == Access::kApiKey && !HasApiKey(request, api_key_)) {
-      return responder(MakeErrorResponse(
-          {ErrorCode::kUnauthenticated, "expected the header \"Authorization: Bearer\" with the api_key"}));
-    }
+    const Result<const ScopedKey*> key =
+        route.access == Access::kApiKey ? AuthenticateRequest(request, api_key_) : nullptr;
+    if (!key) return responder(MakeErrorResponse(key.GetError()));
     ApiRequest api_request{.path_parameters = std::move(*path_parameters),
                            .body = std::move(request.body),
                            .bearer_credential = std::move(credential),
                            .content_type = std::move(request.content_type)};
     for (const auto& parameter : url->params()) api_request.query_parameters[parameter.key] = parameter.value;
+    if (const Status status =
+            *key != nullptr ? AuthorizeRequest(**key, FormatRoute(route.method, route.segments), api_request)
+                            : kOk;
+        !status)
+      return responder(MakeErrorResponse(status.GetError()));
     if (route.access == Access::kApiKey && route.method != "GET") {
       // A parameter without a value, such as "?dry_run", asks for another change too.
       for (const auto& [name, value] : api_request.query_parameters) {

@@ -22,6 +22,8 @@ struct ApiRequest {
   std::string body;
   std::string bearer_credential;  // Empty without the header "Authorization: Bearer".
   std::string content_type;
+  // Of the caller's key. Empty if the key covers all calls. See route_permissions.h.
+  std::string tenant;
 
   // Fails with kInvalidArgument unless the body is a JSON object.
   Result<boost::json::object> ParseJsonBody() const;
@@ -42,7 +44,7 @@ HttpResponse MakeAllowResponse(std::string_view method, std::string_view path,
 
 bool HasApiKey(const HttpRequest& request, const KeyRing& api_key);
 
-// Dispatches requests by method and path. It answers 400, 401, 404, 405 and OPTIONS itself.
+// Dispatches requests by method and path. It answers 400, 401, 403, 404, 405 and OPTIONS itself.
 // With the API key, only GET takes query parameters.
 class HttpRouter {
  public:

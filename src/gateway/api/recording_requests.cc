@@ -5,6 +5,7 @@
 #include <boost/algorithm/string/classification.hpp>
 #include <boost/algorithm/string/split.hpp>
 
+#include "base/tenant.h"
 #include "gateway/api/integer_parameter.h"
 #include "gateway/api/page_query.h"
 
@@ -70,7 +71,7 @@ Result<CallId> ParseStartRequest(const ApiRequest& request) {
 }
 
 Result<RecordingQuery> ParseListRequest(const ApiRequest& request) {
-  RecordingQuery query;
+  RecordingQuery query{.call_id_prefix = GetTenantPrefix(request.tenant)};
   ApiRequest page_request;
   for (const auto& [name, value] : request.query_parameters) {
     const Result<bool> is_filter = value.empty() ? false : ReadFilter(name, value, query);

@@ -5,6 +5,7 @@
 #include "base/crypto/hmac.h"
 #include "base/crypto/secure_random.h"
 #include "base/record_format.h"
+#include "base/tenant.h"
 
 namespace ronde {
 namespace {
@@ -229,31 +230,47 @@ void ShortPinStore::FinishLookup(const Result<CallId>& result) {
   callback(result);
 }
 
-Result<ShortPinStore::StoredPin> ShortPinStore::DecodePin(
-    std::span<const std::vector<MetadataEntry>> reads) const {
+Result<ShortPinStore::StoredPin> ShortPinStore::DecodePin(std::span<const std::vector<MetadataEntry>> reads,
+                                                          std::string_view tenant) const {
   const Revision confirmation_revision = reads.front().empty() ? 0 : reads.front().front().revision;
   for (const std::vector<MetadataEntry>& entries : reads.subspan(1)) {
     if (entries.empty()) continue;
     const MetadataEntry& entry = entries.front();
     const Result<ShortPinRecord> record = ShortPinFormat::Decode(entry.value, entry.key);
     if (!record) return record.GetError();
-    if (record->expiry_time > scheduler_.GetWallTime())
+    if (record->expiry_time > scheduler_.GetWallTime() &&
+        record->call_id.starts_with(GetTenantPrefix(tenant)))
       return StoredPin{entry, *record, std::max(entry.revision, confirmation_revision) < min_revision_};
   }
   return Error{ErrorCode::kNotFound, "the PIN is wrong or has expired"};
 }
 
-void ShortPinStore::RevokePin(std::string_view pin, std::function<void(Status)> callback) {
-  MetadataTransaction deletion;
-  for (std::string& key : ListPinKeys(pin)) deletion.writes.push_back({std::move(key)});
-  CommitWrites(std::move(deletion), std::move(callback));
+void ShortPinStore::RevokePin(std::string_view pin, std::function<void(Status)> callback,
+                              const std::string& tenant) {
+  if (tenant.empty()) {
+    MetadataTransaction deletion;
+    for (std::string& key : ListPinKeys(pin)) deletion.writes.push_back({std::move(key)});
+    return CommitWrites(std::move(deletion), std::move(callback));
+  }
+  const auto revoke = [this, pin = std::string(pin), tenant,
+                       callback = std::move(callback)](const Result<MetadataResponse>& response) {
+    if (!response) return callback(response.GetError());
+    const Result<StoredPin> stored = DecodePin(response->reads, tenant);
+    if (!stored)
+      return callback(stored.GetError().code == ErrorCode::kNotFound ? Status(kOk) : stored.GetError());
+    // The next read shows the result.
+    CommitWrites(
+        {.conditions = {{stored->entry.key, stored->entry.revision}}, .writes = {{stored->entry.key}}},
+        [=, this](const Status& status) { status ? RevokePin(pin, callback, tenant) : callback(status); });
+  };
+  metadata_store_.ExecuteTransaction({.reads = ListPinReads(ListPinKeys(pin))}, guard_.Bind(revoke));
 }
 
 void ShortPinStore::ConfirmPin(std::string_view pin, const CallId& call_id,
-                               std::function<void(Result<IssuedPin>)> callback) {
-  const auto confirm = [this, pin = std::string(pin), call_id,
+                               std::function<void(Result<IssuedPin>)> callback, const std::string& tenant) {
+  const auto confirm = [this, pin = std::string(pin), call_id, tenant,
                         callback = std::move(callback)](const Result<MetadataResponse>& response) {
-    const Result<StoredPin> stored = response ? DecodePin(response->reads) : response.GetError();
+    const Result<StoredPin> stored = response ? DecodePin(response->reads, tenant) : response.GetError();
     if (!stored) return callback(stored.GetError());
     if (stored->record.call_id != call_id)
       return callback(Error{ErrorCode::kConflict, fmt::format("the PIN is not one of call_id={}", call_id)});
@@ -262,7 +279,7 @@ void ShortPinStore::ConfirmPin(std::string_view pin, const CallId& call_id,
     // The second read shows the result, which is a revocation if that came first.
     CommitWrites({.conditions = {{entry.key, entry.revision}}, .writes = {{entry.key, entry.value}}},
                  [=, this](const Status& status) {
-                   status ? ConfirmPin(pin, call_id, callback) : callback(status.GetError());
+                   status ? ConfirmPin(pin, call_id, callback, tenant) : callback(status.GetError());
                  });
   };
   metadata_store_.ExecuteTransaction({.reads = ListPinReads(ListPinKeys(pin))}, guard_.Bind(confirm));

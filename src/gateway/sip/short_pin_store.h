@@ -45,10 +45,11 @@ class ShortPinStore {
   // kResourceExhausted for the right one too. Fails with kUnavailable for a suspended PIN.
   void FindCall(std::string_view pin, std::string_view client_key, int wrong_pins_per_minute,
                 std::function<void(Result<CallId>)> callback);
-  void RevokePin(std::string_view pin, std::function<void(Status)> callback);
+  // These treat a PIN of another tenant as a wrong one, unless `tenant` is empty.
+  void RevokePin(std::string_view pin, std::function<void(Status)> callback, const std::string& tenant = {});
   // Fails with kNotFound for a wrong or expired PIN, and with kConflict for one of another call.
   void ConfirmPin(std::string_view pin, const CallId& call_id,
-                  std::function<void(Result<IssuedPin>)> callback);
+                  std::function<void(Result<IssuedPin>)> callback, const std::string& tenant = {});
   void ConfirmAllPins(std::function<void(Status)> callback);
 
  private:
@@ -67,7 +68,8 @@ class ShortPinStore {
   void FinishLookup(const Result<CallId>& result);
   std::vector<std::string> ListPinKeys(std::string_view pin) const;
   // `reads` are the results of `ListPinReads`.
-  Result<StoredPin> DecodePin(std::span<const std::vector<MetadataEntry>> reads) const;
+  Result<StoredPin> DecodePin(std::span<const std::vector<MetadataEntry>> reads,
+                              std::string_view tenant = {}) const;
   // Answers a repeated request with `pin`, unless that is suspended.
   void RepeatAnswer(const IssuedPin& pin, std::function<void(Result<IssuedPin>)> callback);
   // `expired_revisions` has the keys of the expired records of `request`, which do not prevent a new PIN.

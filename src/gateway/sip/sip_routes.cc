@@ -83,14 +83,17 @@ Result<CallId> ParseConfirmation(const ApiRequest& request) {
 }
 
 void AddConfirmationRoutes(HttpRouter& router, ShortPinStore& pin_store) {
-  router.AddRoute(
-      "POST", "/v1/sip/pins/{pin}/confirm", [&pin_store](const ApiRequest& request, HttpResponder responder) {
-        const Result<CallId> call_id = ParseConfirmation(request);
-        if (!call_id) return responder(MakeErrorResponse(call_id.GetError()));
-        pin_store.ConfirmPin(request.path_parameters.at("pin"), *call_id,
-                             [call_id = *call_id, responder = std::move(responder)](
-                                 const Result<IssuedPin>& pin) { responder(MakePinResponse(call_id, pin)); });
-      });
+  router.AddRoute("POST", "/v1/sip/pins/{pin}/confirm",
+                  [&pin_store](const ApiRequest& request, HttpResponder responder) {
+                    const Result<CallId> call_id = ParseConfirmation(request);
+                    if (!call_id) return responder(MakeErrorResponse(call_id.GetError()));
+                    pin_store.ConfirmPin(
+                        request.path_parameters.at("pin"), *call_id,
+                        [call_id = *call_id, responder = std::move(responder)](const Result<IssuedPin>& pin) {
+                          responder(MakePinResponse(call_id, pin));
+                        },
+                        request.tenant);
+                  });
   router.AddRoute(
       "POST", "/v1/sip/confirm-pins", [&pin_store](const ApiRequest& request, HttpResponder responder) {
         if (const Status status = request.CheckNoArguments(); !status)
@@ -124,9 +127,11 @@ void AddSipRoutes(HttpRouter& router, Scheduler& scheduler, ShortPinStore& pin_s
         if (const Status status = request.CheckNoArguments(); !status)
           return responder(MakeErrorResponse(status.GetError()));
         pin_store.RevokePin(
-            request.path_parameters.at("pin"), [responder = std::move(responder)](const Status& status) {
+            request.path_parameters.at("pin"),
+            [responder = std::move(responder)](const Status& status) {
               responder(status ? MakeJsonResponse(json::object()) : MakeErrorResponse(status.GetError()));
-            });
+            },
+            request.tenant);
       });
   router.AddRoute(
       "POST", "/v1/sip/credentials",

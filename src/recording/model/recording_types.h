@@ -129,6 +129,7 @@ struct RecordingQuery {
   WallTime max_start_time = WallTime::max();
   std::set<RecordingHealth> healths;  // Empty selects all.
   bool includes_deleted = false;      // While their tombstones exist.
+  std::string call_id_prefix;         // Applies without `call_id`.
 };
 
 struct RecordingPage {

@@ -25,8 +25,9 @@ Result<std::string> GetFirstCursor(const RecordingQuery& query, const std::strin
   if (const Result<CallId> call_id = ParseCallId(*query.start_after); !call_id) return call_id.GetError();
   const std::string cursor = GetRecordKey(*query.start_after);
   if (cursor.starts_with(prefix)) return cursor;
-  return Error{ErrorCode::kInvalidArgument, fmt::format("start_after={} is not a recording of call_id={}",
-                                                        *query.start_after, *query.call_id)};
+  return Error{ErrorCode::kInvalidArgument,
+               fmt::format("start_after={} is not a recording of call_id={}", *query.start_after,
+                           query.call_id.value_or(query.call_id_prefix))};
 }
 
 bool IsCandidate(const RecordingQuery& query, const StoredRecording& stored) {
@@ -38,7 +39,8 @@ bool IsCandidate(const RecordingQuery& query, const StoredRecording& stored) {
 }  // namespace
 
 Task<Result<RecordingPage>> ListRecordings(RecordingContext& context, RecordingQuery query) {
-  const std::string prefix = std::string(kRecordingPrefix) + (query.call_id ? *query.call_id + "/" : "");
+  const std::string prefix =
+      std::string(kRecordingPrefix) + (query.call_id ? *query.call_id + "/" : query.call_id_prefix);
   Result<std::string> cursor = GetFirstCursor(query, prefix);
   if (!cursor) co_return cursor.GetError();
   const std::string archive_prefix = fmt::format("{}{}/", kRecordingPrefix, kArchiveCallId);

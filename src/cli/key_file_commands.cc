@@ -1,0 +1,156 @@
+#include "cli/key_file_commands.h"
+
+#include <fmt/ranges.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "base/config/toml_reader.h"
+#include "base/tenant.h"
+#include "platform/files.h"
+#include "server/configuration/process_config.h"
+
+namespace ronde {
+namespace {
+
+using Path = std::filesystem::path;
+
+Result<int> GenerateKeyFile(const Path& path) {
+  if (std::filesystem::exists(path)) {
+    return Error(ErrorCode::kConflict,
+                 fmt::format("{} exists, and new keys would lock its cluster out", path.native()));
+  }
+  const Status status = WriteWholeFile(path, FormatClusterKeys(GenerateClusterKeys()), 0600);
+  if (!status) return status.GetError();
+  return 0;
+}
+
+// Prints the operator's next step to `output`.
+Result<int> EditKeyFile(const std::string& path, const std::function<Status(ClusterKeys&)>& edit,
+                        std::FILE* output = stdout) {
+  Result<ClusterKeys> keys = LoadClusterKeys(path);
+  if (!keys) return keys.GetError();
+  if (const Status status = edit(*keys); !status) return status.GetError();
+  const std::string text = FormatClusterKeys(*keys);
+  if (text.size() > TomlReader::kMaxDocumentSize) {
+    return Error{ErrorCode::kResourceExhausted,
+                 fmt::format("{} would exceed the limit of {} bytes", path, TomlReader::kMaxDocumentSize)};
+  }
+  // The service user must still be able to read the file.
+  struct stat attributes{};
+  if (stat(path.c_str(), &attributes) != 0) return MakeSystemError("stat", path);
+  if (const Status status = WriteWholeFile(path, text, 0600); !status) return status.GetError();
+  if (chown(path.c_str(), attributes.st_uid, attributes.st_gid) != 0 ||
+      chmod(path.c_str(), attributes.st_mode) != 0)
+    return MakeSystemError("restore the owner and mode of", path);
+  fmt::print(output, "Copy {} to every node and monitor. Each then logs: keys loaded fingerprint={}\n", path,
+             ComputeKeyFingerprint(*keys));
+  return 0;
+}
+
+struct RotationOptions {
+  std::string path;
+  std::string step_name;
+  std::vector<std::string> key_names{kKeyNames.begin(), kKeyNames.end()};
+};
+
+const std::map<std::string, RotationStep>& GetRotationSteps() {
+  static const std::map<std::string, RotationStep> kSteps = {{"stage", RotationStep::kStage},
+                                                             {"activate", RotationStep::kActivate},
+                                                             {"retire", RotationStep::kRetire}};
+  return kSteps;
+}
+
+Result<int> RotateKeyFile(const RotationOptions& options) {
+  return EditKeyFile(options.path, [&](ClusterKeys& keys) -> Status {
+    for (const std::string& name : options.key_names) {
+      if (Status status = RotateKey(keys, name, GetRotationSteps().at(options.step_name)); !status)
+        return status;
+    }
+    return kOk;
+  });
+}
+
+void AddRotateKeysSubcommand(CLI::App& config) {
+  CLI::App& rotate = *config.add_subcommand("rotate-keys", "Take the next step of a key rotation");
+  const auto options = std::make_shared<RotationOptions>();
+  rotate.add_option("step", options->step_name, "In turn: stage, activate, retire")
+      ->required()
+      ->transform(CLI::IsMember(GetRotationSteps(), CLI::ignore_case));
+  rotate.add_option("file", options->path, "The key file to change")->required();
+  rotate.add_option("--key", options->key_names, "Rotate only this key")
+      ->allow_extra_args(false)
+      ->transform(CLI::IsMember(options->key_names, CLI::ignore_case));
+  SetCommandHandler(rotate, [options] { return RotateKeyFile(*options); });
+}
+
+struct ScopedKeyOptions {
+  std::string path;
+  std::string name;
+  std::optional<std::string> tenant;
+  std::vector<std::string> scope_names;
+};
+
+// Only the secret goes to stdout.
+Result<int> AddKey(const ScopedKeyOptions& options) {
+  const Result<std::set<Scope>> scopes = ParseScopes(options.scope_names);
+  if (!scopes) return scopes.GetError();
+  const ScopedKey key{options.name, GenerateClusterKeys().api_key, options.tenant.value_or(""), *scopes};
+  Result<int> exit_code =
+      EditKeyFile(options.path, [&](ClusterKeys& keys) { return AddScopedKey(keys, key); }, stderr);
+  if (exit_code) fmt::print("{}\n", key.secret);
+  return exit_code;
+}
+
+Result<int> ListKeys(const std::string& path) {
+  const Result<ClusterKeys> keys = LoadClusterKeys(path);
+  if (!keys) return keys.GetError();
+  fmt::print("{:24} {:16} SCOPES\n", "NAME", "TENANT");
+  for (const auto& [name, key] : keys->scoped_keys.GetKeysByName()) {
+    fmt::print("{:24} {:16} {}\n", name, key.tenant.empty() ? "(all)" : key.tenant,
+               fmt::join(ListScopeNames(key), ","));
+  }
+  return 0;
+}
+
+void AddScopedKeySubcommands(CLI::App& config) {
+  const auto options = std::make_shared<ScopedKeyOptions>();
+  CLI::App& add = *config.add_subcommand("add-key", "Add a scoped key, and print its secret");
+  add.add_option("file", options->path, "The key file to change")->required();
+  add.add_option("name", options->name, "The key's name, which is the kid of its tokens")->required();
+  add.add_option("--scope", options->scope_names, fmt::format("Any of {}", fmt::join(kScopeNames, ", ")))
+      ->required()
+      ->allow_extra_args(false)
+      ->delimiter(',');
+  add.add_option("--tenant", options->tenant, "Confine the key to this tenant's calls")
+      ->check([](const std::string& tenant) {
+        const Status status = ValidateTenant(tenant);
+        return status ? std::string() : status.GetError().message;
+      });
+  SetCommandHandler(add, [options] { return AddKey(*options); });
+
+  CLI::App& remove = *config.add_subcommand("remove-key", "Remove a scoped key");
+  remove.add_option("file", options->path, "The key file to change")->required();
+  remove.add_option("name", options->name, "The key's name")->required();
+  SetCommandHandler(remove, [options] {
+    return EditKeyFile(options->path,
+                       [&](ClusterKeys& keys) { return keys.scoped_keys.RemoveKey(options->name); });
+  });
+
+  CLI::App& list = *config.add_subcommand("list-keys", "List the scoped keys, without their secrets");
+  list.add_option("file", options->path, "The key file")->required();
+  SetCommandHandler(list, [options] { return ListKeys(options->path); });
+}
+
+}  // namespace
+
+void AddKeyFileSubcommands(CLI::App& config) {
+  CLI::App& generate = *config.add_subcommand("generate-keys", "Create the key file of a new cluster");
+  const auto path = std::make_shared<std::string>();
+  generate.add_option("file", *path, "The file to create")->required();
+  SetCommandHandler(generate, [path] { return GenerateKeyFile(*path); });
+
+  AddRotateKeysSubcommand(config);
+  AddScopedKeySubcommands(config);
+}
+
+}  // namespace ronde
