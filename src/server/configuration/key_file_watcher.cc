@@ -4,7 +4,7 @@
 
 #include <utility>
 
-#include "server/configuration/process_config.h"
+#include "platform/files.h"
 
 namespace ronde {
 
@@ -18,7 +18,11 @@ KeyFileWatcher::KeyFileWatcher(Scheduler& scheduler, std::filesystem::path key_f
 }
 
 void KeyFileWatcher::ReloadKeys() {
-  Result<ClusterKeys> keys = LoadClusterKeys(key_file_);
+  const Result<std::string> text = ReadWholeFile(key_file_);
+  // Parsing thousands of scoped keys each second would delay the node's main thread.
+  if (text && *text == parsed_text_) return;
+  parsed_text_ = text ? std::optional(*text) : std::nullopt;
+  Result<ClusterKeys> keys = text ? ParseClusterKeys(*text, key_file_) : text.GetError();
   const std::string problem = keys ? "" : keys.GetError().message;
   if (std::exchange(last_problem_, problem) != problem && !keys)
     spdlog::error("keeping the previous keys: {}", problem);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 
 #include "base/auth/cluster_keys.h"
 #include "base/io/timer.h"
@@ -25,6 +26,7 @@ class KeyFileWatcher {
   const std::filesystem::path key_file_;
   ClusterKeys keys_;
   ClusterKeyRings key_rings_;
+  std::optional<std::string> parsed_text_;
   std::string last_problem_;
   Timer timer_;
 };
