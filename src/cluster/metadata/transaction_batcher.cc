@@ -13,8 +13,6 @@ namespace {
 constexpr size_t kMaxBatchCount = BatchMetadataStore::kMaxBatchSize;
 // etcd accepts requests of up to 1.5 MiB. A larger transaction is sent alone.
 constexpr size_t kMaxBatchBytes = 256 << 10;
-// With five proxies, etcd's queue is then about 70 ms long at any cluster size.
-constexpr size_t kWindowSize = 2;
 // A batch that was lost with etcd's leader must not block its position until its timeout.
 constexpr TimeDelta kWindowTimeout = 250ms;
 // Of each batch for each lower priority, so that none starves.
@@ -120,10 +118,12 @@ class TransactionBatcher::Batch {
   bool is_full_ = false;
 };
 
-TransactionBatcher::TransactionBatcher(Scheduler& scheduler, BatchMetadataStore& store, Counters& counters)
+TransactionBatcher::TransactionBatcher(Scheduler& scheduler, BatchMetadataStore& store, Counters& counters,
+                                       size_t window_size)
     : scheduler_(scheduler),
       store_(store),
       counters_(counters),
+      window_size_(window_size),
       timer_(scheduler, [this] { ProcessQueues(); }) {}
 
 void TransactionBatcher::AddTransaction(MetadataTransaction transaction, MetadataStore::Callback callback) {
@@ -156,7 +156,7 @@ void TransactionBatcher::ExpireRequests() {
 Timestamp TransactionBatcher::GetNextSendTime() {
   const Timestamp now = scheduler_.GetNow();
   std::erase_if(window_, [now](const auto& batch) { return batch.second <= now; });
-  if (window_.size() >= kWindowSize) return window_.begin()->second;
+  if (window_.size() >= window_size_) return window_.begin()->second;
   const size_t foreground_count = queued_count_ - queues_.at(ToInteger(MetadataPriority::kBackground)).size();
   if (foreground_count >= kMaxBatchCount) return now;
   return foreground_count > 0 ? pacer_.GetNextSendTime()

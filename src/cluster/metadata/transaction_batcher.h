@@ -15,8 +15,12 @@ namespace ronde {
 // commute, so the result is that of any serial order.
 class TransactionBatcher {
  public:
+  // Batches in flight. With five proxies, etcd's queue is then about 70 ms long at any cluster size.
+  static constexpr size_t kDefaultWindowSize = 2;
+
   // The references must outlive this object. Its destruction ends the callbacks.
-  TransactionBatcher(Scheduler& scheduler, BatchMetadataStore& store, Counters& counters);
+  TransactionBatcher(Scheduler& scheduler, BatchMetadataStore& store, Counters& counters,
+                     size_t window_size = kDefaultWindowSize);
 
   // `transaction` is valid. `callback` must not destroy this object.
   void AddTransaction(MetadataTransaction transaction, MetadataStore::Callback callback);
@@ -39,6 +43,7 @@ class TransactionBatcher {
   Scheduler& scheduler_;
   BatchMetadataStore& store_;
   Counters& counters_;
+  const size_t window_size_;
   std::array<Queue, 3> queues_;  // By MetadataPriority.
   size_t queued_count_ = 0;
   // When each unanswered batch leaves the window, by its sequence number.

@@ -59,13 +59,20 @@ void Node::StartUpgrade() {
   upgrade_ = std::make_unique<Upgrade>(
       RecordingEnvironment{membership_agent_->GetClusterClock(), membership_agent_->GetMetadataStore(),
                            environment_.disk, *messenger_, *membership_agent_, environment_.counters},
-      environment_.webhook_transport != nullptr, [this] { StartIncarnation(); });
+      environment_.webhook_transport != nullptr, [this] { LoadCellTable(); });
+}
+
+void Node::LoadCellTable() {
+  if (config_.cell_name.empty()) return StartIncarnation();
+  cell_table_follower_ = std::make_unique<CellTableFollower>(config_.cell_name, config_.node_id,
+                                                             membership_agent_->GetMetadataStore(),
+                                                             cell_table_, [this] { StartIncarnation(); });
 }
 
 void Node::StartIncarnation() {
   incarnation_ = std::make_unique<NodeIncarnation>(
       config_, keys_, environment_, *messenger_, *membership_agent_, membership_agent_->GetClusterClock(),
-      *room_handoff_, [this](bool is_decommissioned) {
+      cell_table_, *room_handoff_, [this](bool is_decommissioned) {
         exit_ = is_decommissioned ? NodeExit::kDecommissioned : NodeExit::kDrained;
         LeaveCluster();
       });
@@ -76,6 +83,7 @@ void Node::HandleRevocation() {
   is_leaving_ |= incarnation_ && incarnation_->GetDrain().IsStarted();
   upgrade_.reset();
   incarnation_.reset();
+  cell_table_follower_.reset();
   membership_agent_.reset();
   metadata_store_.reset();
   messenger_.reset();
@@ -119,8 +127,10 @@ void Node::HandleRequest(HttpRequest request, HttpResponder responder) {
   }
   if (!incarnation_) {
     const bool shows_problem = membership_agent_ && HasApiKey(request, keys_.api_key);
+    if (!shows_problem) return responder(MakeErrorResponse(MakeUnregisteredError()));
     return responder(MakeErrorResponse(
-        MakeUnregisteredError(shows_problem ? membership_agent_->GetRegistrationProblem() : "")));
+        MakeUnregisteredError(cell_table_follower_ ? cell_table_follower_->GetProblem()
+                                                   : membership_agent_->GetRegistrationProblem())));
   }
   incarnation_->GetHttpRouter().HandleRequest(std::move(request), std::move(responder));
 }

@@ -15,6 +15,7 @@
 #include "base/io/resource_usage.h"
 #include "base/io/scheduler.h"
 #include "base/io/worker_pool.h"
+#include "cluster/cells/cell_table_follower.h"
 #include "cluster/membership/known_node.h"
 #include "server/node/node_config.h"
 
@@ -85,6 +86,7 @@ class Node : public HttpService {
  private:
   void StartRegistration();
   void StartUpgrade();
+  void LoadCellTable();
   void StartIncarnation();
   void HandleRevocation();
 
@@ -95,6 +97,8 @@ class Node : public HttpService {
   std::unique_ptr<Messenger> messenger_;
   std::unique_ptr<MetadataStore> metadata_store_;
   std::unique_ptr<MembershipAgent> membership_agent_;
+  CellTable cell_table_;
+  std::unique_ptr<CellTableFollower> cell_table_follower_;  // Null without `cell_name`.
   // Null until the node is registered, and the data of earlier releases is migrated.
   std::unique_ptr<NodeIncarnation> incarnation_;
   // Null until the node is registered.

@@ -17,6 +17,7 @@ namespace ronde {
 struct NodeConfig {
   NodeId node_id{};
   std::string zone;
+  std::string cell_name;  // Empty for a cluster that is not part of a deployment.
   // The origin at which clients reach this node, such as "https://node7.example.com".
   std::string public_url;
   SocketAddress peer_address;

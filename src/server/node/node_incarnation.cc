@@ -64,9 +64,11 @@ boost::json::value DescribeLoad(const OverloadControl& overload) {
 NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeyRings& keys,
                                  const NodeEnvironment& environment, Messenger& messenger,
                                  MembershipAgent& membership, ClusterClock& cluster_clock,
-                                 RoomHandoff& room_handoff, std::function<void(bool)> on_drained)
+                                 CellTable& cell_table, RoomHandoff& room_handoff,
+                                 std::function<void(bool)> on_drained)
     : environment_(environment),
       membership_(membership),
+      cell_table_(cell_table),
       call_history_(cluster_clock, messenger, membership, environment.disk,
                     std::bind_front(&NodeIncarnation::ListServedCalls, this)),
       overload_({environment.measure_resources, config.link_rate, config.enable_overload_control,
@@ -221,6 +223,8 @@ boost::json::value NodeIncarnation::DescribeNode(bool lists_live_nodes) const {
   return {{"node_id", ToInteger(self.identity.id)},
           {"incarnation", ToInteger(self.identity.incarnation)},
           {"zone", self.zone},
+          {"cell", cell_table_.GetSelf().name},
+          {"region", cell_table_.GetSelf().region},
           {"unix_time_us", environment_.scheduler.GetWallTime().time_since_epoch().count()},
           {"has_lease", membership_.HasLease()},
           {"slots_total", overload_.HasRoomForRendition(rendition_host_.GetUsedSlotCount())

@@ -25,7 +25,8 @@ class NodeIncarnation {
   // The arguments must outlive this object.
   NodeIncarnation(const NodeConfig& config, const ClusterKeyRings& keys, const NodeEnvironment& environment,
                   Messenger& messenger, MembershipAgent& membership, ClusterClock& cluster_clock,
-                  RoomHandoff& room_handoff, std::function<void(bool is_decommissioned)> on_drained);
+                  CellTable& cell_table, RoomHandoff& room_handoff,
+                  std::function<void(bool is_decommissioned)> on_drained);
 
   NodeDrain& GetDrain() { return drain_; }
   const HttpRouter& GetHttpRouter() const { return http_router_; }
@@ -45,6 +46,7 @@ class NodeIncarnation {
 
   const NodeEnvironment& environment_;
   MembershipAgent& membership_;
+  CellTable& cell_table_;
   CallHistory call_history_;
   OverloadControl overload_;
   StreamRouter stream_router_;

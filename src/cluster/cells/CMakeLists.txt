@@ -1,0 +1,1 @@
+ronde_add_module(cells DEPENDS ronde_metadata TEST_DEPENDS ronde_fake_cluster)

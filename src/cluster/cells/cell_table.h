@@ -1,0 +1,83 @@
+#pragma once
+
+// The cells of a deployment. See docs/develop/cells.md.
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/identifiers.h"
+#include "base/io/socket_address.h"
+#include "base/lifetime.h"
+
+namespace ronde {
+
+// The position of a cell in the table. Rows are never deleted or reordered.
+enum class CellId : uint16_t {};
+
+// Stored values: append only.
+enum class CellState : uint8_t {
+  kJoining,  // The directory may lack calls that the cell had before.
+  kActive,
+  kDraining,  // It serves its calls, and takes no new one.
+  kRetired,   // It has no call, and no other cell contacts it. This state is final.
+};
+
+std::string_view GetName(CellState state);
+
+struct CellRecord {
+  CellId id{};
+  std::string name;
+  std::string region;
+  // Inclusive. The ranges of two cells are disjoint, so a node ID names its cell.
+  NodeId first_node_id{};
+  NodeId last_node_id{};
+  std::vector<SocketAddress> monitor_addresses;
+  // Origins of some of its nodes, or of a load balancer, to which clients measure their round trips.
+  std::vector<std::string> public_urls;
+  CellState state = CellState::kJoining;
+
+  bool HasNode(NodeId node_id) const { return first_node_id <= node_id && node_id <= last_node_id; }
+  bool operator==(const CellRecord&) const = default;
+  RONDE_SERIALIZE(id, name, region, first_node_id, last_node_id, monitor_addresses, public_urls, state)
+};
+
+// Accepts 1 to 32 characters from [a-z0-9-] as the name of a cell or a region.
+Status ValidateCellName(std::string_view name);
+
+// A node's cache of the table. It has one row per cell, and none per node.
+class CellTable {
+ public:
+  // A cluster that is not part of a deployment: one active cell without a name, which has all node IDs.
+  CellTable();
+  CellTable(std::vector<CellRecord> cells, CellId self);
+
+  // True if the cell has a directory, even if it is the only one so far.
+  bool IsMultiCell() const { return !GetSelf().name.empty(); }
+  // References and pointers are valid until the next change.
+  const CellRecord& GetSelf() const { return cells_.at(ToInteger(self_)); }
+  // Indexed by ID, retired cells included.
+  const std::vector<CellRecord>& GetCells() const { return cells_; }
+  // These return null for a cell that this node has not learned of yet.
+  const CellRecord* FindCell(CellId cell_id) const;
+  const CellRecord* FindCell(std::string_view name) const;
+  const CellRecord* FindCellOfNode(NodeId node_id) const;
+  // Returns the other cells that are not retired. A nonempty `region` selects those in it.
+  std::vector<CellId> ListOtherCells(std::string_view region = {}) const;
+
+  // Observers run after each change. The registration may outlive this object.
+  Registration AddObserver(std::function<void()> on_changed);
+  void SetCells(std::vector<CellRecord> cells, CellId self);
+
+ private:
+  using ObserverMap = std::map<uint64_t, std::function<void()>>;
+
+  std::vector<CellRecord> cells_;
+  CellId self_{};
+  const std::shared_ptr<ObserverMap> observers_ = std::make_shared<ObserverMap>();
+  uint64_t next_observer_id_ = 0;
+};
+
+}  // namespace ronde

@@ -1,0 +1,129 @@
+#include "cluster/cells/directory_gateway.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/io/await_transaction.h"
+#include "cluster/cells/directory_protocol.h"
+
+// See base/io/task.h for why no temporary is part of a co_await expression.
+namespace ronde {
+namespace {
+
+constexpr TimeDelta kRetryDelay = 200ms;
+// A commit takes up to two round trips between regions. With this many batches in flight, none waits.
+constexpr size_t kWindowSize = 32;
+constexpr size_t kMaxCellCount = 256;
+
+}  // namespace
+
+Result<bool> RegisterCell(StoredCellTable& table, CellRecord cell) {
+  const auto refuse = [&](const std::string& cause) {
+    return Error{ErrorCode::kConflict, fmt::format("cell={} cannot register: {}", cell.name, cause)};
+  };
+  for (const CellRecord& other : table.cells) {
+    if (other.name != cell.name && other.first_node_id <= cell.last_node_id &&
+        cell.first_node_id <= other.last_node_id) {
+      return refuse(fmt::format("its node IDs overlap those of cell={}, which are {} to {}", other.name,
+                                ToInteger(other.first_node_id), ToInteger(other.last_node_id)));
+    }
+  }
+  const auto row = std::ranges::find(table.cells, cell.name, &CellRecord::name);
+  cell.id = static_cast<CellId>(row - table.cells.begin());
+  if (row == table.cells.end()) {
+    if (table.cells.size() == kMaxCellCount)
+      return refuse(fmt::format("the deployment already has {} cells", kMaxCellCount));
+    cell.state = CellState::kJoining;
+    table.cells.push_back(std::move(cell));
+  } else {
+    if (row->region != cell.region) return refuse(fmt::format("it has region={}", row->region));
+    if (!cell.HasNode(row->first_node_id) || !cell.HasNode(row->last_node_id)) {
+      return refuse(fmt::format("its node IDs must include {} to {}", ToInteger(row->first_node_id),
+                                ToInteger(row->last_node_id)));
+    }
+    cell.state = row->state;
+    if (*row == cell) return false;
+    *row = std::move(cell);
+  }
+  ++table.version;
+  return true;
+}
+
+DirectoryGateway::DirectoryGateway(CellRecord cell, Scheduler& scheduler, Messenger& messenger,
+                                   MetadataStore& cell_store, BatchMetadataStore& directory,
+                                   Counters& counters)
+    : cell_(std::move(cell)),
+      cell_store_(cell_store),
+      directory_(directory),
+      batcher_(scheduler, directory, counters, kWindowSize),
+      timer_(scheduler, [this] { StartSynchronization(); }),
+      watch_(directory.WatchPrefix(std::string(kDirectoryTableKey),
+                                   [this](const MetadataChanges& changes) {
+                                     if (!changes.IsEmpty()) timer_.StartAfter({});
+                                   })),
+      probe_handler_(messenger.RegisterRequestHandler<DirectoryProbe>(
+          [this](const MessageSender&, const DirectoryProbe&, const auto& responder) {
+            responder(status_);
+          })),
+      request_handler_(messenger.RegisterRequestHandler<DirectoryRequest>(
+          [this](const MessageSender&, DirectoryRequest request, const auto& responder) {
+            if (!status_) return responder(status_.GetError());
+            // A directory that has lost its data must not report a call as absent.
+            request.transaction.conditions.push_back(
+                {std::string(kDirectoryTableKey), 0, MetadataCondition::Comparison::kNotEqual});
+            batcher_.AddTransaction(std::move(request.transaction), responder);
+          })),
+      tasks_(scheduler) {
+  timer_.StartAfter({});
+}
+
+void DirectoryGateway::StartSynchronization() {
+  needs_synchronization_ = tasks_.GetTaskCount() > 0;
+  if (needs_synchronization_) return;
+  tasks_.AddTask(SynchronizeTable(), [this](const Result<bool>& is_complete) {
+    const std::string problem = is_complete ? "" : is_complete.GetError().message;
+    if (!problem.empty() && problem != logged_problem_)
+      spdlog::warn("event=cell_table_not_synchronized cause={:?}", problem);
+    logged_problem_ = problem;
+    if (!is_complete) return timer_.StartAfter(kRetryDelay);
+    if (!*is_complete || needs_synchronization_) timer_.StartAfter({});
+  });
+}
+
+Task<Result<bool>> DirectoryGateway::SynchronizeTable() {
+  const std::string copy_key(kCellTableCopyKey);
+  const std::string table_key(kDirectoryTableKey);
+  const Result<MetadataResponse> copy_read = co_await ReadKey(cell_store_, copy_key);
+  if (!copy_read) co_return copy_read.GetError();
+  const Result<StoredCellTable> copy = DecodeCellTable(copy_read->reads.at(0));
+  if (!copy) co_return copy.GetError();
+  const Result<MetadataResponse> table_read = co_await ReadKey(directory_, table_key);
+  if (!table_read) co_return table_read.GetError();
+  Result<StoredCellTable> table = DecodeCellTable(table_read->reads.at(0));
+  if (!table) co_return table.GetError();
+  if (table->version < copy->version) {
+    status_ = Error{ErrorCode::kUnavailable,
+                    fmt::format("the directory has lost data: its cell table has version={}, and this cell "
+                                "has seen version={}",
+                                table->version, copy->version)};
+    co_return status_.GetError();
+  }
+  MetadataTransaction transaction;
+  if (!is_registered_) {
+    const Result<bool> has_changed = RegisterCell(*table, cell_);
+    if (!has_changed) co_return (status_ = has_changed.GetError()).GetError();
+    if (*has_changed) {
+      transaction.conditions.push_back({table_key, GetKeyRevision(table_read->reads[0])});
+      transaction.writes.push_back({table_key, CellTableFormat::Encode(*table)});
+      const Result<bool> is_committed = co_await CommitTransaction(directory_, transaction);
+      if (!is_committed || !*is_committed) co_return is_committed;
+    }
+    is_registered_ = true;
+  }
+  status_ = kOk;
+  if (table->version == copy->version) co_return true;
+  transaction = {.conditions = {{copy_key, GetKeyRevision(copy_read->reads[0])}},
+                 .writes = {{copy_key, CellTableFormat::Encode(*table)}}};
+  co_return co_await CommitTransaction(cell_store_, transaction);
+}
+
+}  // namespace ronde

@@ -1,0 +1,52 @@
+#pragma once
+
+// The keys of a deployment. In the directory, which is an etcd that spans the regions:
+//
+//   /ronde/directory/table                    StoredCellTable
+//   /ronde/directory/homes/<call_id>          the CellId of the cell that has claimed the call
+//   /ronde/directory/claims/<cell>/<call_id>  empty; an index, written together with the claim
+//
+// In the etcd of each cell:
+//
+//   /ronde/cells/table              the newest StoredCellTable that a monitor has seen
+//   /ronde/cells/sweep              empty; each sweep rewrites it, which aborts the claims in progress
+//   /ronde/cells/intents/<call_id>  empty, while the cell claims a regional call
+
+#include "base/io/metadata_store.h"
+#include "base/record_format.h"
+#include "cluster/cells/cell_table.h"
+
+namespace ronde {
+
+inline constexpr std::string_view kDirectoryTableKey = "/ronde/directory/table";
+inline constexpr std::string_view kCellTableCopyKey = "/ronde/cells/table";
+inline constexpr std::string_view kSweepKey = "/ronde/cells/sweep";
+inline constexpr std::string_view kIntentPrefix = "/ronde/cells/intents/";
+
+struct StoredCellTable {
+  uint64_t version = 0;  // Increases with each change.
+  std::vector<CellRecord> cells;
+
+  RONDE_SERIALIZE(version, cells)
+};
+
+using CellTableFormat = RecordFormat<StoredCellTable, 1>;
+using ClaimFormat = RecordFormat<CellId, 1>;
+
+// `entries` is the result of reading a table's key. An absent key is an empty table.
+inline Result<StoredCellTable> DecodeCellTable(const std::vector<MetadataEntry>& entries) {
+  return entries.empty() ? StoredCellTable() : CellTableFormat::Decode(entries[0].value, entries[0].key);
+}
+
+// `entries` is the result of reading one key.
+inline Revision GetKeyRevision(const std::vector<MetadataEntry>& entries) {
+  return entries.empty() ? 0 : entries[0].revision;
+}
+
+inline std::string GetClaimKey(const CallId& call_id) { return "/ronde/directory/homes/" + call_id; }
+inline std::string GetClaimIndexPrefix(CellId cell_id) {
+  return fmt::format("/ronde/directory/claims/{}/", ToInteger(cell_id));
+}
+inline std::string GetIntentKey(const CallId& call_id) { return fmt::format("{}{}", kIntentPrefix, call_id); }
+
+}  // namespace ronde
