@@ -68,7 +68,13 @@ SimulatedCluster::SimulatedCluster(simulation::SimulatedWorld& world, const Work
   if (layout_.CountCells() > 1) directory_.emplace(operator_host_, layout_, conditions_->GetRegions());
   for (int cell_index = 0; directory_ && cell_index < layout_.CountCells(); ++cell_index) {
     const DeploymentLayout::Cell& cell = layout_.GetCell(cell_index);
-    for (const int index : cell.node_indexes) directory_->AddClient(*hosts_[index], cell.region_index);
+    CellRecord record{.name = cell.name,
+                      .region = layout_.GetRegionName(cell.region_index),
+                      .first_node_id = static_cast<NodeId>(cell.node_indexes.front()),
+                      .last_node_id = static_cast<NodeId>(cell.node_indexes.back())};
+    for (const int index : cell.node_indexes | std::views::take(config.zone_count))
+      record.public_urls.push_back("http://" + endpoints_.http_addresses[index].ToString());
+    control_planes_[cell_index].SetCell(std::move(record), *directory_);
     for (const int index : cell.control_host_indexes)
       directory_->AddClient(*hosts_[config.node_count + index], cell.region_index);
   }
@@ -137,38 +143,39 @@ void SimulatedCluster::StartNode(int node_index) {
           return Error{ErrorCode::kConflict, fmt::format("port={} is in use", port)};
         return host.BindDatagramSocket(port);
       }};
-  process.node.emplace(NodeConfig{.node_id = static_cast<NodeId>(node_index),
-                                  .zone = fmt::format("zone-{}", layout_.GetZoneOfNode(node_index)),
-                                  .public_url = "http://" + host.GetAddress(kHttpPort).ToString(),
-                                  .peer_address = host.GetAddress(kPeerPort),
-                                  .monitor_addresses = control_plane.GetMonitorAddresses(),
-                                  .encoder_slots = config_.encoder_slots,
-                                  .encoder_kind = EncoderKind::kSynthetic,
-                                  .burn_ns_per_pixel = config_.burn_ns_per_pixel,
-                                  .mix_observer = CopySpeechStamps,
-                                  .placement = config_.GetNodePlacement(),
-                                  .webhook_secret = std::string(kWebhookSecret)},
-                       node.keys,
-                       NodeEnvironment{host,
-                                       *process.webrtc_server,
-                                       *process.peer_socket,
-                                       host.GetMetadataStore(),
-                                       host.GetDisk(),
-                                       host.GetWorkerPool(),
-                                       host.GetCpuBurner(),
-                                       node.counters,
-                                       {},
-                                       &process.room_network,
-                                       [this](const CallId& call_id) {
-                                         return sample_ == nullptr ||
-                                                !sample_->calls_without_media.contains(call_id);
-                                       },
-                                       {},
-                                       create_webhook_transport_ ? create_webhook_transport_(host) : nullptr,
-                                       {},
-                                       std::bind_front(&simulation::SimulatedMetadataService::ApplyHostFaults,
-                                                       &control_plane.GetMetadataService(), std::ref(host)),
-                                       CreateResourceMeter(host)});
+  process.node.emplace(
+      NodeConfig{.node_id = static_cast<NodeId>(node_index),
+                 .zone = fmt::format("zone-{}", layout_.GetZoneOfNode(node_index)),
+                 .cell_name = directory_ ? layout_.GetCell(layout_.GetCellOfNode(node_index)).name : "",
+                 .public_url = "http://" + host.GetAddress(kHttpPort).ToString(),
+                 .peer_address = host.GetAddress(kPeerPort),
+                 .monitor_addresses = control_plane.GetMonitorAddresses(),
+                 .encoder_slots = config_.encoder_slots,
+                 .encoder_kind = EncoderKind::kSynthetic,
+                 .burn_ns_per_pixel = config_.burn_ns_per_pixel,
+                 .mix_observer = CopySpeechStamps,
+                 .placement = config_.GetNodePlacement(),
+                 .webhook_secret = std::string(kWebhookSecret)},
+      node.keys,
+      NodeEnvironment{host,
+                      *process.webrtc_server,
+                      *process.peer_socket,
+                      host.GetMetadataStore(),
+                      host.GetDisk(),
+                      host.GetWorkerPool(),
+                      host.GetCpuBurner(),
+                      node.counters,
+                      {},
+                      &process.room_network,
+                      [this](const CallId& call_id) {
+                        return sample_ == nullptr || !sample_->calls_without_media.contains(call_id);
+                      },
+                      {},
+                      create_webhook_transport_ ? create_webhook_transport_(host) : nullptr,
+                      {},
+                      std::bind_front(&simulation::SimulatedMetadataService::ApplyHostFaults,
+                                      &control_plane.GetMetadataService(), std::ref(host)),
+                      CreateResourceMeter(host)});
   process.node->SetLeaveCallback([this, node_index, &host](bool) {
     host.ScheduleTask(host.GetNow(), [this, node_index] { KillNode(node_index); });
   });
@@ -249,7 +256,7 @@ Status SimulatedCluster::SetDeploymentFault(const WorkloadEvent& event, uint32_t
 }
 
 void SimulatedCluster::UpdateDirectoryAccess() {
-  for (size_t index = 0; directory_ && index < hosts_.size(); ++index)
+  for (size_t index = nodes_.size(); directory_ && index < hosts_.size(); ++index)
     directory_->SetClientCutOff(*hosts_[index], conditions_->IsIsolated(index));
 }
 

@@ -25,6 +25,12 @@ SimulatedControlPlane::SimulatedControlPlane(simulation::SimulatedMetadataServic
   if (world.IsSharded()) metadata.LimitThroughput();
 }
 
+void SimulatedControlPlane::SetCell(CellRecord cell, SimulatedDirectory& directory) {
+  cell_ = std::move(cell);
+  cell_.monitor_addresses = monitor_addresses_;
+  directory_ = &directory;
+}
+
 void SimulatedControlPlane::StartMonitors() {
   for (int host_index = 0; host_index < std::ssize(hosts_); ++host_index) StartMonitor(host_index);
 }
@@ -41,6 +47,10 @@ void SimulatedControlPlane::StartMonitor(int host_index) {
                           *process.messenger, host.GetMetadataStore(), control_host.counters);
   process.proxy.emplace(host, host.GetMetadataStore(), control_host.counters);
   process.proxy_server.emplace(*process.messenger, *process.proxy, ProxyServer::Executors());
+  if (directory_ != nullptr) {
+    process.directory_gateway.emplace(cell_, host, *process.messenger, host.GetMetadataStore(),
+                                      directory_->GetClient(host), control_host.counters);
+  }
 }
 
 void SimulatedControlPlane::ReplaceKeys(const ClusterKeys& keys) {

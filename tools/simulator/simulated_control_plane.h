@@ -5,9 +5,11 @@
 
 #include "base/auth/cluster_keys.h"
 #include "base/io/timer.h"
+#include "cluster/cells/directory_gateway.h"
 #include "cluster/membership/monitor.h"
 #include "cluster/metadata/proxy_server.h"
 #include "testing/simulated_io/simulated_world.h"
+#include "tools/simulator/simulated_directory.h"
 
 namespace ronde::tools {
 
@@ -27,6 +29,8 @@ class SimulatedControlPlane {
   const std::vector<SocketAddress>& GetMonitorAddresses() const { return monitor_addresses_; }
   std::optional<int> FindLeader() const { return leader_index_; }
 
+  // For the monitors that start from now on. `directory` must outlive this object.
+  void SetCell(CellRecord cell, SimulatedDirectory& directory);
   void StartMonitors();
   void ReplaceKeys(const ClusterKeys& keys);
   void KillHost(int host_index);
@@ -45,6 +49,7 @@ class SimulatedControlPlane {
     std::optional<Monitor> monitor;
     std::optional<MetadataProxy> proxy;
     std::optional<ProxyServer> proxy_server;
+    std::optional<DirectoryGateway> directory_gateway;
   };
   struct ControlHost {
     simulation::SimulatedHost& host;
@@ -67,6 +72,8 @@ class SimulatedControlPlane {
   simulation::SimulatedHost& timer_host_;
   std::vector<SocketAddress> monitor_addresses_;
   std::deque<ControlHost> hosts_;
+  CellRecord cell_;
+  SimulatedDirectory* directory_ = nullptr;
   bool is_metadata_stopped_ = false;
   std::optional<int> leader_index_ = 0;
   uint32_t cluster_generation_ = 0;

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "base/tenant.h"
+
 namespace ronde {
 namespace {
 
@@ -18,6 +20,7 @@ Error MakeWrongHomeError(const CallId& call_id) {
 bool IsWrongHome(const Error& error) { return error.cause == kWrongHomeCause; }
 
 std::string_view GetRegionOfCall(std::string_view call_id) {
+  call_id = RemoveTenant(call_id);
   const size_t end = call_id.find('.');
   if (!call_id.starts_with(kRegionPrefix) || end == std::string_view::npos) return {};
   return call_id.substr(kRegionPrefix.size(), end - kRegionPrefix.size());

@@ -42,8 +42,8 @@ class CallDirectory {
 Error MakeWrongHomeError(const CallId& call_id);
 bool IsWrongHome(const Error& error);
 
-// Returns NAME for an ID of the form "region-NAME.REST", and otherwise an empty text. The home of such a call
-// is always in that region, whose cells agree on it without the directory.
+// Returns NAME for an ID of the form "region-NAME.REST" after any tenant, and otherwise an empty text. The
+// home of such a call is always in that region, whose cells agree on it without the directory.
 std::string_view GetRegionOfCall(std::string_view call_id);
 CallId MakeRegionalCallId(std::string_view region, std::string_view rest);
 
