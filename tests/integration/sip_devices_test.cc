@@ -423,7 +423,6 @@ class SipPortShortageTest : public SipDevicesTest {
 
   // Binds the free RTP ports of the nodes from 1 to `last_node_index`.
   void DialPhonesAndExhaustPorts(int last_node_index) {
-    for (int index = 0; index < kRoomCount; ++index) DialPhone();
     const RtpPortRange range;
     for (int node_index = 1; node_index <= last_node_index; ++node_index) {
       simulation::SimulatedHost& host = cluster_.GetNodeHost(node_index);
@@ -431,7 +430,10 @@ class SipPortShortageTest : public SipDevicesTest {
         if (!world_.GetNetwork().IsDatagramPortBound(host, port))
           sockets_.push_back(host.BindDatagramSocket(port));
       }
-      // They take the ports that the node has bound in advance.
+    }
+    for (int index = 0; index < kRoomCount; ++index) DialPhone();
+    // They take the ports that the node has bound in advance.
+    for (int node_index = 1; node_index <= last_node_index; ++node_index) {
       for (int index = 0; index < 16; ++index) AddRoom(CreatePhoneSdp()).Dial(node_index, "other");
     }
     world_.RunFor(1s);

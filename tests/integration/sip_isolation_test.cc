@@ -122,6 +122,21 @@ TEST_F(SipIsolationTest, TakeoverOfManyRoomsLatchesNoStreamOfAnEarlierDialog) {
   EXPECT_EQ(leaked_count, 0);
 }
 
+TEST_F(SipIsolationTest, StandbyObservesPortsBeforeTheFailureAndCommitsThemAfterIt) {
+  for (int index = 0; index < 60; ++index) ASSERT_EQ(AddPhone(kPhoneSdp).Dial(0, "call").status, 200);
+  world_.RunFor(2s);
+  EXPECT_EQ(ReadStoredPorts(1).size(), 16) << "a crash of the standby would quarantine them";
+  const auto has_moved = [](const ScriptedRoom& room) { return room.CountRequests("INVITE") > 0; };
+  cluster_.KillNode(0);
+  ASSERT_TRUE(world_.RunUntil([&] { return std::ranges::any_of(rooms_, has_moved); }, 1s));
+  ASSERT_TRUE(world_.RunUntil([&] { return std::ranges::all_of(rooms_, has_moved); }, 60ms));
+  for (const ScriptedRoom& room : rooms_) {
+    const SipMessage& reinvite = *std::ranges::find(room.requests, "INVITE", &SipMessage::method);
+    const int owner_index = std::stoi(std::string(reinvite.FindHeader(kNodeIdHeader)));
+    EXPECT_TRUE(ReadStoredPorts(owner_index).contains(ReadAudioPort(reinvite)));
+  }
+}
+
 TEST_F(SipIsolationTest, RoomThatIsRemovedDuringItsHandoverIsNotHeard) {
   ScriptedRoom& speaker = AddPhone(kPhoneSdp);
   const SipMessage answer = speaker.Dial(0, "call");
@@ -229,6 +244,25 @@ TEST_F(SipIsolationTest, PortOfACallerThatVanishesAtTheEntryScreenIsReleased) {
   ASSERT_TRUE(ReadStoredPorts(0).contains(port));
   world_.RunFor(2min);
   EXPECT_FALSE(ReadStoredPorts(0).contains(port));
+}
+
+TEST_F(SipIsolationTest, CrashQuarantinesThePortOfACallerOnlyAfterItsPinEntry) {
+  Join("ada", 1);
+  const std::string pin(RequestJson("POST", "/v1/sip/pins", R"({"call_id": "call"})").at("pin").as_string());
+  const auto dial_entry_screen = [&](std::string_view keys) {
+    return ReadAudioPort(AddPhone(kPhoneSdp).Dial(
+        0, "call", [&](SipMessage& invite) { invite.request_uri.text = fmt::format("sip:*{}@node", keys); }));
+  };
+  const uint16_t waiting_port = dial_entry_screen("");
+  const uint16_t joined_port = dial_entry_screen(pin);
+  world_.RunFor(2s);
+  ASSERT_EQ(RequestJson("GET", "/v1/calls/call").at("participant_count"), 2);
+  cluster_.KillNode(0);
+  ASSERT_TRUE(cluster_.RestartNode(0, EventDisk::kEmpty));
+  ASSERT_TRUE(cluster_.WaitUntilReady());
+  world_.RunFor(1s);
+  EXPECT_FALSE(ReadStoredPorts(0).contains(waiting_port));
+  EXPECT_TRUE(ReadStoredPorts(0).contains(joined_port));
 }
 
 TEST_F(SipIsolationTest, NodeWhosePortsAreAllQuarantinedRefusesRoomsForADay) {

@@ -143,9 +143,21 @@ Result<uint16_t> RoomConnection::BindPorts(MediaKind kind) {
       sockets.rtp->SetSendDeadline(lease_expiry_time);
       sockets.rtcp->SetSendDeadline(lease_expiry_time);
     });
-    unreleased_ports_->push_back(pair->rtp_port);
+    retains_ports_ ? unreleased_ports_->push_back(pair->rtp_port)
+                   : context_.port_pool.ReleasePorts(pair->rtp_port);
     return rtp_ports_[kind] = pair->rtp_port;
   }
+}
+
+uint64_t RoomConnection::RetainPorts() {
+  retains_ports_ = true;
+  uint64_t change_number = 0;
+  for (const uint16_t rtp_port : rtp_ports_) {
+    if (rtp_port == 0) continue;
+    unreleased_ports_->push_back(rtp_port);
+    change_number = context_.port_pool.RetainPorts(rtp_port);
+  }
+  return change_number;
 }
 
 std::function<void()> RoomConnection::CreatePortReleaser() const {

@@ -41,6 +41,10 @@ class RoomConnection final {
   Result<uint16_t> BindPorts(MediaKind kind);
   // Call the result once the room has confirmed that it no longer uses the ports. It may outlive this object.
   std::function<void()> CreatePortReleaser() const;
+  // Call it before `BindPorts`. The ports are then not quarantined, unless `RetainPorts` follows.
+  void ReleaseFuturePorts() { retains_ports_ = false; }
+  // Returns the change that RtpPortPool must have committed before a call's media uses the ports.
+  uint64_t RetainPorts();
   void SetPeerAddresses(std::vector<SocketAddress> addresses);
   // Call `BindPorts` first for each stream. `restart` is required if the encoding changes.
   void Negotiate(const SipDescription& local, const SipDescription& remote,
@@ -80,6 +84,7 @@ class RoomConnection final {
   PerMediaKind<uint16_t> rtp_ports_{};
   // Shared with the releasers, so that a port is released once: by then another room may have it.
   const std::shared_ptr<std::vector<uint16_t>> unreleased_ports_ = std::make_shared<std::vector<uint16_t>>();
+  bool retains_ports_ = true;
   SipDescription remote_;
   RtpParameters parameters_;
   // Replies from an earlier RTP session are ignored.

@@ -12,7 +12,7 @@
 namespace ronde {
 namespace {
 
-constexpr TimeDelta kPortPollInterval = 10ms;
+constexpr TimeDelta kPortPollInterval = 4ms;
 constexpr TimeDelta kMaintenanceInterval = 1s;
 constexpr TimeDelta kAdmissionTimeout = 5s;
 // From an INVITE or a PIN entry. Covers the election of an etcd leader, and the failover of a controller.
@@ -106,7 +106,11 @@ void RoomSession::AcceptInvite(const SipMessage& invite, const SipPeer& peer, Jo
                                std::optional<RoomEntry::Options> entry) {
   credentials_ = std::move(credentials);
   first_invite_ = {invite, peer};
-  if (entry) media_.OpenEntry(*std::move(entry), std::bind_front(&RoomSession::FinishEntry, this));
+  if (entry) {
+    // Callers without a secret must not fill the quarantine, also through a crash.
+    media_.GetConnection().ReleaseFuturePorts();
+    media_.OpenEntry(*std::move(entry), std::bind_front(&RoomSession::FinishEntry, this));
+  }
   context_.endpoint.SendResponse(CreateSipResponse(invite, 100), peer);
   context_.scheduler.ScheduleTask(start_time_ + kCommitTimeout, guard_.Bind([this] {
     if (state_ == State::kAdmitting) CheckAdmissionTimeout(context_.scheduler.GetNow());
@@ -266,7 +270,16 @@ void RoomSession::FinishEntry(const Result<CallId>& call_id) {
   credentials_.pin_hashes = ComputePinHashes(media_.GetEnteredPin(), context_.token_key);
   record_.admission.call_id = *call_id;
   record_.admission.participant.join_time = context_.scheduler.GetWallTime();
-  CommitJoin();
+  CommitJoinAfterPorts(media_.GetConnection().RetainPorts(), context_.scheduler.GetNow() + kCommitTimeout);
+}
+
+void RoomSession::CommitJoinAfterPorts(uint64_t change_number, Timestamp deadline) {
+  const Timestamp now = context_.scheduler.GetNow();
+  if (context_.port_pool.IsCommitted(change_number)) return CommitJoin();
+  if (now >= deadline)
+    return HandleJoinOutcome(MakeControlPlaneError("etcd has not committed the RTP ports"));
+  context_.scheduler.ScheduleTask(now + kPortPollInterval,
+                                  guard_.Bind([=, this] { CommitJoinAfterPorts(change_number, deadline); }));
 }
 
 void RoomSession::HandleCancel(const SipMessage& cancel, const SipPeer& peer) {

@@ -57,6 +57,7 @@ class RoomSession {
   void AddRecordingFault(SipMessage& message) const;
   void RepeatStatus(Timestamp now);
   void CommitJoin();
+  void CommitJoinAfterPorts(uint64_t change_number, Timestamp deadline);
   void HandleJoinOutcome(const Result<JoinOutcome>& outcome);
   void AnswerInvite();
   void RefuseInvite(SipMessage response);

@@ -16,6 +16,10 @@ constexpr BackoffPolicy kClaimRetryPolicy{.initial_delay = 10ms, .max_delay = 20
 constexpr TimeDelta kSecondStandbyDelay = 250ms;
 // An owner refreshes its copies each second. After this long, the room has hung up or has other standbys.
 constexpr TimeDelta kCopyLifetime = 60s;
+// With the time for which a port is observed, it bounds how long a new room's takeover would wait for ports.
+constexpr TimeDelta kPreparationInterval = 250ms;
+// An older copy may be of a room that has other standbys by now.
+constexpr TimeDelta kMaxPreparedCopyAge = 3s;
 // After this long, a node claims a room without ports, so that the room gets a BYE.
 constexpr TimeDelta kPortShortageTimeout = 10s;
 
@@ -26,6 +30,7 @@ RoomStandby::RoomStandby(const RoomContext& context, RoomHandoff& handoff, TakeO
       handoff_(handoff),
       take_over_(std::move(take_over)),
       claim_timer_(context.scheduler, [this] { ClaimDueRooms(); }),
+      preparation_timer_(context.scheduler, [this] { PrepareTakeovers(); }),
       expiry_timer_(context.scheduler, [this] {
         std::erase_if(rooms_, [now = context_.scheduler.GetNow()](const auto& entry) {
           const Room& room = entry.second;
@@ -74,6 +79,30 @@ void RoomStandby::StoreCopy(RoomCopy copy, bool is_released) {
   room->copy = std::move(copy);
   room->is_released = is_released;
   if (is_released) claim_timer_.StartNoLaterThan(context_.scheduler.GetNow());
+  preparation_timer_.StartNoLaterThan(context_.scheduler.GetNow() + kPreparationInterval);
+}
+
+// For the rooms that the loss of any one zone would move to this node.
+void RoomStandby::PrepareTakeovers() {
+  const Membership& membership = context_.membership;
+  const Timestamp now = context_.scheduler.GetNow();
+  std::map<std::string_view, size_t> room_counts;
+  size_t max_room_count = 0;
+  for (const auto& [participant_id, room] : rooms_) {
+    const NodeRecord* owner = membership.FindNode(room.owner.id);
+    if (owner != nullptr && room.copy && !room.claim && now - room.copy->receive_time < kMaxPreparedCopyAge &&
+        IsFirstStandby(*room.copy))
+      max_room_count = std::max(max_room_count, ++room_counts[owner->zone]);
+  }
+  if (context_.port_pool.PrepareTakeovers(max_room_count))
+    preparation_timer_.StartAfter(kPreparationInterval);
+}
+
+bool RoomStandby::IsFirstStandby(const RoomCopy& copy) const {
+  const std::vector<NodeIdentity>& standbys = copy.record.standbys;
+  const auto first_standby = std::ranges::find_if(
+      standbys, [this](const NodeIdentity& node) { return !context_.membership.IsRevoked(node); });
+  return first_standby == standbys.end() || *first_standby == context_.membership.GetSelf().identity;
 }
 
 void RoomStandby::HandleOrphan(const OrphanedDialogMessage& message) {
@@ -87,12 +116,7 @@ bool RoomStandby::IsClaimDue(Room& room) {
   if (!room.copy || !context_.membership.IsRevoked(room.owner)) return false;
   const Timestamp now = context_.scheduler.GetNow();
   if (!room.orphan_time) room.orphan_time = now;
-  const std::vector<NodeIdentity>& standbys = room.copy->record.standbys;
-  const auto first_standby = std::ranges::find_if(
-      standbys, [this](const NodeIdentity& node) { return !context_.membership.IsRevoked(node); });
-  if (first_standby == standbys.end() || *first_standby == context_.membership.GetSelf().identity ||
-      now >= *room.orphan_time + kSecondStandbyDelay)
-    return true;
+  if (IsFirstStandby(*room.copy) || now >= *room.orphan_time + kSecondStandbyDelay) return true;
   claim_timer_.StartNoLaterThan(*room.orphan_time + kSecondStandbyDelay);
   return false;
 }

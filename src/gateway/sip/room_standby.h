@@ -62,6 +62,8 @@ class RoomStandby {
                    uint32_t term);
   void StoreCopy(RoomCopy copy, bool is_released);
   void HandleOrphan(const OrphanedDialogMessage& message);
+  void PrepareTakeovers();
+  bool IsFirstStandby(const RoomCopy& copy) const;
   bool IsClaimDue(Room& room);
   void ClaimDueRooms();
   // Returns false if the room should be left to a node that has ports.
@@ -77,6 +79,7 @@ class RoomStandby {
   const TakeOverCallback take_over_;
   std::map<ParticipantId, Room> rooms_;
   Timer claim_timer_;
+  Timer preparation_timer_;
   Timer expiry_timer_;
   std::vector<Registration> registrations_;
   CallbackGuard guard_;

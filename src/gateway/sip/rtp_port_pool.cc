@@ -15,6 +15,10 @@ constexpr TimeDelta kMinObservationTime = 450ms;
 constexpr int kMaxIdlePairCount = 16;
 // Several nodes of one machine may share the range.
 constexpr int kRangePairsPerIdlePair = 64;
+// The loss of one zone of three adds half to a node's rooms, so a larger part could not be used.
+constexpr int kRangePairsPerStandbyPair = 3;
+// Per call of `PrepareTakeovers`. Each pair takes two sockets, about 30 us.
+constexpr size_t kMaxStandbyPairChange = 128;
 constexpr size_t kMaxForeignSsrcCount = 16;
 
 }  // namespace
@@ -29,6 +33,15 @@ RtpPortPool::RtpPortPool(Scheduler& scheduler, const RoomNetwork& network, Metad
       random_engine_(random_seed),
       announced_ports_(scheduler, metadata_store, self,
                        [this] { std::ignore = FillPool(idle_pair_count_); }) {}
+
+bool RtpPortPool::PrepareTakeovers(size_t room_count) {
+  const size_t pair_count =
+      std::min<size_t>(room_count * kMediaKinds.size(), range_pair_count_ / kRangePairsPerStandbyPair);
+  for (size_t index = 0; index < kMaxStandbyPairChange && standby_pairs_.size() > pair_count; ++index)
+    standby_pairs_.pop_back();
+  std::ignore = BindStandbyPairs(std::min(pair_count, standby_pairs_.size() + kMaxStandbyPairChange));
+  return !standby_pairs_.empty();
+}
 
 RtpPortPool::Reservation RtpPortPool::ReservePorts() {
   reserved_pair_count_ += kMediaKinds.size();
@@ -46,6 +59,8 @@ void RtpPortPool::AssignPairs(Reservation& reservation) {
   const ObservedPair& pair = *std::next(pairs_.begin(), last_index);
   reservation.ready_time = pair.bind_time + kMinObservationTime;
   reservation.change_number = pair.change_number;
+  if (scheduler_.GetNow() >= reservation.ready_time && !IsCommitted(pair.change_number))
+    announced_ports_.ExpediteCommit();
 }
 
 bool RtpPortPool::IsReady(Reservation& reservation) {
@@ -70,16 +85,32 @@ Result<RtpPortPool::PortPair> RtpPortPool::TakePorts() {
   return pair;
 }
 
-// Random ports keep most streams of calls that have ended away from new ones.
+uint64_t RtpPortPool::RetainPorts(uint16_t rtp_port) {
+  const uint64_t change_number = announced_ports_.AddPort(rtp_port);
+  announced_ports_.ExpediteCommit();
+  return change_number;
+}
+
 Status RtpPortPool::FillPool(size_t pair_count) {
+  if (pairs_.size() >= pair_count) return kOk;
+  Status status = BindStandbyPairs(pair_count - pairs_.size());
+  while (pairs_.size() < pair_count && !standby_pairs_.empty()) {
+    pairs_.splice(pairs_.end(), standby_pairs_, standby_pairs_.begin());
+    pairs_.back().change_number = announced_ports_.AddPort(pairs_.back().rtp_port);
+  }
+  return status;
+}
+
+// Random ports keep most streams of calls that have ended away from new ones.
+Status RtpPortPool::BindStandbyPairs(size_t pair_count) {
   Status status = kOk;
-  for (int failure_count = 0; pairs_.size() < pair_count && failure_count < kMaxBindAttempts;) {
+  for (int failure_count = 0; standby_pairs_.size() < pair_count && failure_count < kMaxBindAttempts;) {
     const std::optional<uint16_t> port = SelectUnannouncedPort();
     if (!port) break;
     status = BindPair(*port);
     if (!status) ++failure_count;
   }
-  if (pairs_.size() >= pair_count) return kOk;
+  if (standby_pairs_.size() >= pair_count) return kOk;
   return Error{
       ErrorCode::kUnavailable,
       fmt::format("no free RTP port from {} to {}: {}", network_.rtp_ports.first, network_.rtp_ports.last,
@@ -102,10 +133,8 @@ Status RtpPortPool::BindPair(uint16_t rtp_port) {
   Result<std::unique_ptr<DatagramSocket>> rtp = network_.bind_rtp_port(rtp_port);
   Result<std::unique_ptr<DatagramSocket>> rtcp = rtp ? network_.bind_rtp_port(rtp_port + 1) : rtp.GetError();
   if (!rtcp) return rtcp.GetError();
-  ObservedPair& pair = pairs_.emplace_back(ObservedPair{{rtp_port},
-                                                        scheduler_.GetNow(),
-                                                        announced_ports_.AddPort(rtp_port),
-                                                        {*std::move(rtp), *std::move(rtcp)}});
+  ObservedPair& pair = standby_pairs_.emplace_back(
+      ObservedPair{{rtp_port}, scheduler_.GetNow(), 0, {*std::move(rtp), *std::move(rtcp)}});
   const auto add_ssrc = [&pair](const SocketAddress&, MutableByteView datagram, Timestamp) {
     const std::optional<uint32_t> ssrc = ReadSenderSsrc(datagram);
     if (ssrc && pair.foreign_ssrcs.size() < kMaxForeignSsrcCount) pair.foreign_ssrcs.insert(*ssrc);

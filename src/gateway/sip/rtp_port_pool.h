@@ -18,6 +18,9 @@ namespace ronde {
 //
 // Such a room may also be silent for now. So a port is used only once it is committed to the AnnouncedPorts,
 // and not again while it is among them.
+//
+// A standby observes the pairs for a takeover in advance. It commits them only beside its claims, so a crash
+// does not quarantine them.
 class RtpPortPool {
  public:
   struct PortPair {
@@ -37,6 +40,9 @@ class RtpPortPool {
   RtpPortPool(Scheduler& scheduler, const RoomNetwork& network, MetadataStore& metadata_store,
               NodeIdentity self, uint64_t random_seed);
 
+  // Observes the pairs for `room_count` takeovers, as far as the range allows. Each call binds or closes a
+  // bounded number, so repeat it while it returns true, which means that there are such pairs.
+  bool PrepareTakeovers(size_t room_count);
   // For a call that can wait before it takes its ports.
   Reservation ReservePorts();
   // Whether `TakePorts` has pairs that are committed and were observed for long enough, or will fail.
@@ -47,6 +53,9 @@ class RtpPortPool {
   void ReleasePorts(uint16_t rtp_port) { announced_ports_.RemovePort(rtp_port); }
   // The caller has closed a pair that it has not released.
   void QuarantinePorts(uint16_t rtp_port) { announced_ports_.QuarantinePort(rtp_port); }
+  // Undoes `ReleasePorts` for a pair that is still bound. Returns the number of the change.
+  uint64_t RetainPorts(uint16_t rtp_port);
+  bool IsCommitted(uint64_t change_number) const { return announced_ports_.IsCommitted(change_number); }
 
  private:
   struct ObservedPair : PortPair {
@@ -55,8 +64,9 @@ class RtpPortPool {
     RtpSockets sockets;
   };
 
-  // Binds pairs until there are `pair_count`.
+  // Takes standby pairs, or binds new ones, until `pairs_` has `pair_count`.
   Status FillPool(size_t pair_count);
+  Status BindStandbyPairs(size_t pair_count);
   std::optional<uint16_t> SelectUnannouncedPort();
   Status BindPair(uint16_t rtp_port);
   void AssignPairs(Reservation& reservation);
@@ -69,6 +79,8 @@ class RtpPortPool {
   std::mt19937_64 random_engine_;
   size_t reserved_pair_count_ = 0;
   std::list<ObservedPair> pairs_;  // The oldest is first.
+  // Younger than `pairs_`, and not among the AnnouncedPorts.
+  std::list<ObservedPair> standby_pairs_;
   AnnouncedPorts announced_ports_;
 };
 
