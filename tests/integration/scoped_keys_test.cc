@@ -113,7 +113,7 @@ TEST_F(ScopedKeysTest, NoRouteShowsOrChangesAnotherTenantsData) {
   ASSERT_TRUE(recording_id.starts_with("acme~standup-"));
 
   for (const auto& [method, path] : ListProtectedRoutes()) {
-    SCOPED_TRACE(method + " " + path);
+    SCOPED_TRACE(fmt::format("{} {}", method, path));
     const bool has_call_in_body =
         method == "POST" && (path == "/v1/calls" || path == "/v1/recordings" || path.starts_with("/v1/sip/"));
     const HttpResponse response =
