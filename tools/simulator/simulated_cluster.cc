@@ -68,6 +68,7 @@ SimulatedCluster::SimulatedCluster(simulation::SimulatedWorld& world, const Work
   if (layout_.CountCells() > 1) directory_.emplace(operator_host_, layout_, conditions_->GetRegions());
   for (int cell_index = 0; directory_ && cell_index < layout_.CountCells(); ++cell_index) {
     const DeploymentLayout::Cell& cell = layout_.GetCell(cell_index);
+    for (const int index : cell.node_indexes) directory_->AddClient(*hosts_[index], cell.region_index);
     CellRecord record{.name = cell.name,
                       .region = layout_.GetRegionName(cell.region_index),
                       .first_node_id = static_cast<NodeId>(cell.node_indexes.front()),
@@ -256,7 +257,7 @@ Status SimulatedCluster::SetDeploymentFault(const WorkloadEvent& event, uint32_t
 }
 
 void SimulatedCluster::UpdateDirectoryAccess() {
-  for (size_t index = nodes_.size(); directory_ && index < hosts_.size(); ++index)
+  for (size_t index = 0; directory_ && index < hosts_.size(); ++index)
     directory_->SetClientCutOff(*hosts_[index], conditions_->IsIsolated(index));
 }
 
