@@ -139,6 +139,11 @@ class OpusPacketEncoder : public AudioEncoder {
     return payload;
   }
 
+  void ContinueAfter(SampleView samples) override {
+    EncodePacket(samples);
+    opus_encoder_ctl(state_.get(), OPUS_SET_PREDICTION_DISABLED(1));
+  }
+
  private:
   const size_t packet_size_;
   const int channel_count_;

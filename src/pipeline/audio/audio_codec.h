@@ -47,6 +47,9 @@ class AudioEncoder {
   virtual ~AudioEncoder() = default;
   // `samples` last kAudioPacketDuration.
   virtual Bytes EncodePacket(SampleView samples) = 0;
+  // For a new encoder whose listener has just decoded `samples` from another one. An encoder that overlaps
+  // its packets would otherwise start with a step from silence, which is a click.
+  virtual void ContinueAfter(SampleView /*samples*/) {}
   // Returns an encoder that continues this one's stream, or null if a new encoder does that well enough.
   virtual std::unique_ptr<AudioEncoder> CloneState() const { return nullptr; }
 };

@@ -37,9 +37,28 @@ void AudioMixer::AddPacket(const FramePointer& packet) {
   if (listeners_.empty()) return;
   const Timestamp now = scheduler_.GetNow();
   if (!tick_timer_.IsRunning()) tick_time_ = std::max(tick_time_, now);
-  buffers_.try_emplace(packet->participant_id, kMaxLiveDelay, counters_)
-      .first->second.AddPacket(packet, now, tick_time_);
+  JitterBuffer& buffer = buffers_.try_emplace(packet->participant_id, kMaxLiveDelay, counters_).first->second;
+  const bool was_empty = buffer.IsEmpty();
+  buffer.AddPacket(packet, now, tick_time_);
+  // A packet with nothing to be added to it need not wait for its tick, and keeps that tick's time.
+  if (was_empty && now < tick_time_ && tick_time_ - now < kAudioPacketDuration &&
+      buffer.HasEntry(tick_time_) && packet->sync_delay <= 0us && IsOnlyInput(*packet)) {
+    SelectInputs();
+    MixInputs();
+    tick_time_ += kAudioPacketDuration;
+    return tick_timer_.StartAt(tick_time_);
+  }
   if (now >= tick_time_ || !tick_timer_.IsRunning()) MixDueTicks();
+}
+
+bool AudioMixer::IsOnlyInput(const Frame& packet) const {
+  bool is_speech = IsSpeechLevel(packet.audio_level);
+  for (const Speaker& speaker : speakers_) {
+    if (!speaker.input.entry.packet || !IsSpeechLevel(speaker.input.peak_level)) continue;
+    if (speaker.participant_id != packet.participant_id) return false;
+    is_speech = true;
+  }
+  return is_speech;
 }
 
 bool AudioMixer::AreBuffersEmpty() const {

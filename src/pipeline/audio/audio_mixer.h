@@ -47,6 +47,8 @@ class AudioMixer {
   bool AreBuffersEmpty() const;
   // True if the next tick has a packet, and one of each speaker who spoke in the previous tick.
   bool IsTickComplete() const;
+  // True if the sender of `packet` speaks, and nobody else did in the previous tick.
+  bool IsOnlyInput(const Frame& packet) const;
   void SelectInputs();
   void MixInputs();
   // Returns the inputs that have a packet, except that of `listener`.

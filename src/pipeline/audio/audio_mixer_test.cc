@@ -4,6 +4,7 @@
 #include <rapidcheck/gtest.h>
 
 #include <deque>
+#include <numbers>
 #include <random>
 
 #include "media/model/source.h"
@@ -163,12 +164,35 @@ TEST(AudioMixerTest, PassesLoneSpeakerUnchangedAmongNoisyMicrophones) {
   harness.ScheduleTurn(3, 1010ms, 50);
   harness.world.RunFor(5s);
   EXPECT_EQ(harness.CountEncodedPackets(), 0);
-  // The speaker waits only for the next tick of the mix. The noise also waits for the tick after its turn.
+  // The speaker does not wait. The noise waits for the tick after the speaker's turn.
   EXPECT_LE(listener.max_delay, 55ms);
-  EXPECT_EQ(listener.max_delay_by_speaker.at(ParticipantId{3}), 10ms);
+  EXPECT_EQ(listener.max_delay_by_speaker.at(ParticipantId{3}), 0ms);
   EXPECT_EQ(std::ranges::count(listener.outputs, 20,
                                [](const MixOutput& output) { return output.packet->audio_level; }),
             50);
+}
+
+TEST(AudioMixerTest, SpeakerNeitherDipsNorClicksWhenAnotherStartsAndStops) {
+  constexpr size_t kWindowSize = 480;
+  for (const int speaker_number : {1, 2, 3}) {
+    MixerHarness harness;
+    const MixerHarness::Listener& listener = harness.AddListener(9);
+    harness.ScheduleTurn(speaker_number, 0ms, 100);
+    harness.ScheduleTurn(5, 1005ms, 20, 50);
+    harness.world.RunFor(3s);
+    EXPECT_EQ(harness.CountEncodedPackets(), 20);
+    const auto decoder = CreateAudioDecoder(Codec::kOpus, 48'000);
+    Samples samples;
+    for (const MixOutput& output : listener.outputs)
+      std::ranges::copy(decoder->DecodePacket(output.packet->payload), std::back_inserter(samples));
+    // This filter removes the speaker's tone, whose amplitude is 4,600, and leaves a discontinuity.
+    const double factor = 2 * std::cos(2 * std::numbers::pi * kToneFrequencies[speaker_number - 1] / 48'000);
+    for (size_t index = 24'000; index + kWindowSize < samples.size(); ++index) {
+      ASSERT_LT(std::abs(samples[index] - factor * samples[index - 1] + samples[index - 2]), 200) << index;
+      if (index % kWindowSize != 0) continue;
+      ASSERT_NEAR(ComputeAudioLevel(SampleView(samples).subspan(index, kWindowSize)), 20, 2) << index;
+    }
+  }
 }
 
 TEST(AudioMixerTest, SoftSpeakerReplacesQuieterNoise) {

@@ -25,7 +25,7 @@ void MixInput::ClearEntry() {
     undecoded_packets.push_back(std::move(entry.packet));
   }
   entry = {};
-  samples.clear();
+  previous_samples = std::exchange(samples, {});
 }
 
 void MixInput::SetEntry(JitterBuffer::Entry new_entry) {
@@ -45,9 +45,7 @@ SampleView MixInput::GetSamples(int sample_rate, int channel_count) {
     decoded.resize(sample_count);
     return decoded;
   };
-  if (lossy_tick_count > 0) {
-    for (const FramePointer& packet : undecoded_packets) decode_packet(*packet);
-  }
+  for (const FramePointer& packet : undecoded_packets) previous_samples = decode_packet(*packet);
   undecoded_packets.clear();
   samples = decode_packet(*entry.packet);
   if (entry.merged_packet) {
@@ -69,12 +67,16 @@ MixBus::MixBus(Counters& counters, Codec codec, MixObserver observer, int channe
 
 void MixBus::CopyState(const MixBus& other) {
   primary_speaker_ = other.primary_speaker_;
+  passed_tick_time_ = other.passed_tick_time_;
   encoder_ = other.encoder_ ? other.encoder_->CloneState() : nullptr;
 }
 
 std::optional<MixOutput> MixBus::MixInputs(MixInputList inputs, Timestamp tick_time) {
   if (inputs.empty()) return std::nullopt;
+  const ParticipantId previous_speaker = primary_speaker_;
   const MixInput& primary = SelectPrimaryInput(inputs);
+  const bool follows_passed_packet =
+      primary_speaker_ == previous_speaker && passed_tick_time_ == tick_time - kAudioPacketDuration;
   std::iter_swap(inputs.begin(), std::ranges::find(inputs, &primary));
   const auto noise = std::ranges::remove_if(inputs.begin() + 1, inputs.end(), std::not_fn(IsSpeechLevel),
                                             &MixInput::peak_level);
@@ -82,9 +84,13 @@ std::optional<MixOutput> MixBus::MixInputs(MixInputList inputs, Timestamp tick_t
   const JitterBuffer::Entry& entry = primary.entry;
   const bool is_unchanged =
       inputs.size() == 1 && codec_ == Codec::kOpus && !entry.merged_packet && primary.lossy_tick_count == 0;
-  if (is_unchanged) encoder_.reset();
+  if (is_unchanged) {
+    encoder_.reset();
+    passed_tick_time_ = tick_time;
+  }
   ++(is_unchanged ? passed_packet_count_ : encoded_packet_count_);
-  return MixOutput{is_unchanged ? entry.packet : EncodeMix(inputs), tick_time, entry.arrival_time};
+  return MixOutput{is_unchanged ? entry.packet : EncodeMix(inputs, follows_passed_packet), tick_time,
+                   entry.arrival_time};
 }
 
 MixInput& MixBus::SelectPrimaryInput(const MixInputList& inputs) {
@@ -99,7 +105,7 @@ MixInput& MixBus::SelectPrimaryInput(const MixInputList& inputs) {
   return loudest;
 }
 
-FramePointer MixBus::EncodeMix(const MixInputList& inputs) {
+FramePointer MixBus::EncodeMix(const MixInputList& inputs, bool follows_passed_packet) {
   const int sample_rate = GetSampleRate(codec_);
   std::vector<int> sums(GetPacketSampleCount(sample_rate) * channel_count_);
   boost::container::static_vector<FramePointer, 2 * kMaxMixedSpeakers> packets;
@@ -113,6 +119,8 @@ FramePointer MixBus::EncodeMix(const MixInputList& inputs) {
                          [](int sum) { return std::clamp(sum, INT16_MIN, INT16_MAX); });
 
   if (!encoder_) encoder_ = CreateAudioEncoder(codec_, sample_rate, channel_count_);
+  if (const Samples& previous = inputs.front()->previous_samples; follows_passed_packet && !previous.empty())
+    encoder_->ContinueAfter(previous);
   auto mix = std::make_shared<Frame>(*inputs.front()->entry.packet);
   mix->codec = codec_;
   mix->audio_level = ComputeAudioLevel(samples);

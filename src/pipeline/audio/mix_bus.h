@@ -17,12 +17,15 @@ struct MixInput {
   // Without a packet if the speaker has none for this tick.
   JitterBuffer::Entry entry;
   Samples samples;
+  // Of the speaker's previous packet. Valid after `GetSamples`, if the previous tick had a packet.
+  Samples previous_samples;
   // The speaker's peak level in -dBov. It decays slowly, which bridges the pauses between words.
   int peak_level = kSilentAudioLevel;
   // Null until one of the speaker's packets is decoded.
   std::unique_ptr<AudioDecoder> decoder;
-  // The latest packets that no bus has decoded. Concealment continues from them.
-  boost::container::static_vector<FramePointer, 4> undecoded_packets;
+  // The latest packets that no bus has decoded. Opus predicts a packet's energy from those before it, so
+  // without them the speaker would start 17 dB too quietly. Each one halves that error.
+  boost::container::static_vector<FramePointer, 6> undecoded_packets;
   // The packets are decoded and encoded again for this many more ticks, because one was lost.
   int lossy_tick_count = 0;
 
@@ -58,8 +61,8 @@ class MixBus {
 
  private:
   MixInput& SelectPrimaryInput(const MixInputList& inputs);
-  // The first input is the primary one.
-  FramePointer EncodeMix(const MixInputList& inputs);
+  // The first input is the primary one. With `follows_passed_packet`, its previous packet passed unchanged.
+  FramePointer EncodeMix(const MixInputList& inputs, bool follows_passed_packet);
 
   const Codec codec_;
   const int channel_count_;
@@ -67,6 +70,7 @@ class MixBus {
   uint64_t& passed_packet_count_;
   uint64_t& encoded_packet_count_;
   ParticipantId primary_speaker_{};
+  std::optional<Timestamp> passed_tick_time_;  // Of the last packet that passed unchanged.
   // Null while packets pass unchanged.
   std::unique_ptr<AudioEncoder> encoder_;
 };
