@@ -8,4 +8,25 @@ Found by a model tester. After a drain or failover of the viewer's node, or afte
 
 **Open** for senders that repeat nothing and ignore keyframe requests, as a WHIP sender may. No change of the node was tried. The cache starts at the last keyframe, so replaying it would show earlier slides again and break the order of frames. A fix needs a keyframe of the last picture, which the node would have to encode.
 
-**Tests.** In `sdk_static_screen.test.js`, "returns to an element that was hidden" and "returns after the viewer's reconnection" fail without the fix. The test named CLIENT-22 is the expected failure.
+**Tests.** In `sdk_static_screen.test.js`, "returns to an element that was hidden" and "returns after the viewer's reconnection" fail without the fix. 
+
+## A still picture from the ingress node
+
+| Option | Outcome |
+|---|---|
+| Replay the cache at new positions | Rejected on paper. The viewer steps back through old slides. VP8's `show_frame` bit could hide them, but H.264 has none. |
+| A blank keyframe for WHEP | Rejected on paper. It replaces a wrong picture with none. |
+| A transcode | Rejected on paper. It takes a slot for a single picture, and keeps the source's positions. |
+| **The ingress node decodes its cache, and encodes one keyframe at a position 5 ms after the last** | Built |
+
+The still picture is not a part of the sender's stream, so it has sequence 0: no delta frame is decodable after it, and no keyframe cache holds it. Only a viewer who
+could not take the replay takes it. That viewer requests a keyframe at the next delta frame. A sender that ignores this too causes the next still picture, 1.5 s after its slide.
+
+**Wrong guess.** The replay of that next slide made the viewer ask again, so each slide came twice. A viewer on a still picture now ignores replayed delta frames.
+
+**Cost.** One decode of at most 1 MiB and one keyframe per slide, on a worker, and only after an ignored request. It takes no slot. It needs the software encoder and at most 4096 x 2304 pixels.
+
+**Tests.** `VideoPathTest.SendsAStillPictureToAViewerWhoReturnsToAStaticScreen`, `StillPictureTest`, and in Chromium the former expected failure of `sdk_static_screen.test.js`. WHEP takes the same path, and was not run.
+
+**Still open.** A transcode repeats its last picture at the source's position, since its stamp names the source's frame, so a returning phone skips it. The expected failure is now in
+`StaticScreenTest`. The first slide in a reused slot is [CLIENT-23](client_23_static_screen_in_reused_slot.md)'s remainder.

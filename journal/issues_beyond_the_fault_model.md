@@ -24,7 +24,7 @@ In each case, two situations give the cluster the same inputs and require opposi
 | [2.9](known_2_9_lost_speaker_order.md) | The next speech recomputes the order | A commit per speaker change: 5,000 a second for 40,000 calls with a change every 8 s, about as many as all joins and leaves. Rarer commits return an outdated order just the same. |
 | [6.5](known_6_5_viewer_waits_for_keyframe.md), [CLIENT-22](client_22_static_screen_for_returning_viewer.md) | No picture | Each frame that could start the decoder is at or before the viewer's position, so the order promise forbids it. A new keyframe needs an encoder slot per such source, during a failover. |
 
-One part of CLIENT-22 is a wrong answer with a fix left to try: a WHEP viewer keeps the previous source's picture. The edge could send it a blank keyframe, for which it needs one in each codec.
+One part of CLIENT-22 is a wrong answer with a fix left to try: a WHEP viewer keeps the previous source's picture. The edge could send it a blank keyframe, for which it needs one in each codec. Since then, [a still picture](client_22_static_screen_for_returning_viewer.md#a-still-picture-from-the-ingress-node) has fixed that without a slot.
 
 ## Clock steps: 2.14 and FIX-123 are open, and a fix is left to try
 

@@ -21,3 +21,18 @@ sender with a slow clock, such as FFmpeg below real time, so no receiver can tel
 
 **Failed attempt.** With `kInitialMaxDrift` at 0.05, `FollowsSlowClock` fails, and the tile still has no flag after 5 s. A steady rise is adopted after 1.5 s, since a tile whose frames
 arrive must move within 2 s.
+
+## Every other input, checked on paper
+
+Take two senders that send frame n, stamped n / 30 s, at the time n / 25 s. One captured it then, with a slow clock. The other captured it at n / 30 s, and it waited. The first
+tile must move, and the second must be frozen and flagged. The time of capture is the only difference, and it never leaves the sender.
+
+| Input | Why it does not separate them |
+|---|---|
+| A report's RTP timestamp against the newest frame's | It is ahead for a queue that the reports bypass, but also for FFmpeg below real time, which derives it from the wall clock. That sender's frozen tile was [the earlier bug](late_tiles.md). |
+| A report's packet count | A queue before the packetizer is not counted. |
+| The round trip of STUN checks | It sees only a queue on the path, as the reports do. A room without RTCP has no ICE either. |
+| The same sender's audio | It is on time both beside a video queue and beside a camera that delivers 25 of its nominal 30 frames. A sender may have none. |
+| `abs-capture-time` | It would, but no sender that omits reports sends it. |
+
+A badge on a moving tile would need no decision, but it is a wrong answer for the slow clock, and no freeze for the queue.

@@ -30,3 +30,7 @@ faults, 61 had this violation before and none has now. Chromium and Firefox answ
 No rule reaches 200 ms for that sender. With a static screen and no microphone, it may send nothing for 6 s between its consent checks, so the node receives the same packets from a live
 link as from a dead one. With a microphone, the earlier bound of 800 ms is restored:
 `VideoPathTest.DetectsTheSilentMicrophoneOfASenderThatIgnoresLivenessChecks`. That was not run on real processes.
+
+**Other probes, checked on paper.** Each needs an answer that this sender is free to omit, and it already omits the one that RFC 8445 demands. A keyframe request is ignored or costs a
+keyframe every 70 ms. A NACK needs a retransmission buffer that still holds the last slide. An RTCP reference time is answered with the next regular report. WHIP has no connection to
+ping. ICMP shows a closed port, and not a dead link. Flagging every silence instead would mark each static slide of a live sender, which is as wrong and far more frequent.

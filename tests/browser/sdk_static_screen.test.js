@@ -3,14 +3,11 @@ import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 
 import { Cluster } from "./cluster.js";
-import { expectKnownIssue } from "./known_issue.js";
 import { SdkClient } from "./sdk_client.js";
 import { waitUntilPasses } from "./wait.js";
 
 const WITHOUT_DEVICES = { cameraHeight: 0, hasMicrophone: false };
 const SCREEN = "presenter:screen";
-// Longer than the node waits for a keyframe before it replays a screen's last picture.
-const REPLAY_WAIT_MS = 4000;
 
 // Runs in the page.
 function recordScreenLayers() {
@@ -160,7 +157,7 @@ test("a reused slot keeps its track once the browser has forgotten its last fram
   assert.equal(await readShownSlide(viewer), 1);
 });
 
-test("CLIENT-22: a screen that repeats no frame returns to an element that was hidden", async (context) => {
+test("a screen that repeats no frame returns to an element that was hidden", async (context) => {
   const { presenter, viewer } = await startCall(context);
   // Without this interface the SDK repeats no frame, like a WHIP sender or an earlier SDK.
   await presenter.evaluate(() => {
@@ -173,6 +170,5 @@ test("CLIENT-22: a screen that repeats no frame returns to an element that was h
   });
   await hideScreen(viewer);
   await showScreen(viewer);
-  await setTimeout(REPLAY_WAIT_MS);
-  expectKnownIssue("CLIENT-22", (await readShownSlide(viewer)) === 1);
+  await waitForSlide(viewer, 1);
 });

@@ -9,6 +9,7 @@
 namespace ronde {
 
 class CallHistory;
+class WorkerPool;
 
 // The services of one incarnation that the edge uses. They outlive it.
 struct EdgeContext {
@@ -22,6 +23,8 @@ struct EdgeContext {
   MixObserver mix_observer = nullptr;
   // Without it, no speech is recorded.
   std::function<std::unique_ptr<SpeechSink>()> create_speech_sink;
+  // For real codecs. Without it, a static screen gets no still picture.
+  WorkerPool* codec_pool = nullptr;
 };
 
 }  // namespace ronde

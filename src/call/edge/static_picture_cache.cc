@@ -1,5 +1,7 @@
 #include "call/edge/static_picture_cache.h"
 
+#include "media/video_codec/still_picture.h"
+
 namespace ronde {
 namespace {
 
@@ -7,11 +9,16 @@ namespace {
 constexpr TimeDelta kKeyframeTimeout = 1500ms;
 // A replay reaches each node in one burst.
 constexpr size_t kMaxByteCount = 1 << 20;
+// Beyond the margin within which a subscriber takes two positions for one picture. Replays are
+// `kKeyframeTimeout` apart, so the positions stay far before that of the sender's next frame.
+constexpr TimeDelta kStillPictureInterval = 5ms;
 
 }  // namespace
 
 void StaticPictureCache::AddFrame(const FramePointer& frame) {
   request_time_.reset();
+  is_still_picture_due_ = false;
+  still_picture_count_ = 0;
   if (frame->is_keyframe) {
     frames_.clear();
     byte_count_ = 0;
@@ -26,6 +33,7 @@ void StaticPictureCache::AddFrame(const FramePointer& frame) {
 std::vector<std::shared_ptr<Frame>> StaticPictureCache::PollReplay(Timestamp now) {
   if (!request_time_ || now - *request_time_ < kKeyframeTimeout) return {};
   request_time_.reset();
+  is_still_picture_due_ = !frames_.empty();
   std::vector<std::shared_ptr<Frame>> copies;
   for (const FramePointer& frame : frames_) {
     Frame& copy = *copies.emplace_back(std::make_shared<Frame>(*frame));
@@ -35,6 +43,22 @@ std::vector<std::shared_ptr<Frame>> StaticPictureCache::PollReplay(Timestamp now
     copy.ingress_time.reset();
   }
   return copies;
+}
+
+std::optional<Result<Frame>> StaticPictureCache::PollStillPicture(WorkerPool& worker_pool) {
+  if (!is_still_picture_due_) return std::nullopt;
+  if (still_picture_.valid() && still_picture_.wait_for(0s) != std::future_status::ready) return std::nullopt;
+  if (std::exchange(encoded_position_, frames_.back()->position) != frames_.back()->position) {
+    promise_ = std::make_shared<std::promise<Result<Frame>>>();
+    still_picture_ = promise_->get_future();
+    worker_pool.SubmitWork(
+        {.work = [promise = promise_, frames = frames_] { promise->set_value(EncodeStillPicture(frames)); }});
+    return std::nullopt;
+  }
+  is_still_picture_due_ = false;
+  Result<Frame> picture = still_picture_.get();
+  if (picture) picture->position.capture_time += ++still_picture_count_ * kStillPictureInterval;
+  return picture;
 }
 
 }  // namespace ronde

@@ -1,7 +1,10 @@
 #pragma once
 
+#include <future>
 #include <vector>
 
+#include "base/io/worker_pool.h"
+#include "base/result.h"
 #include "media/model/frame.h"
 
 namespace ronde {
@@ -15,6 +18,9 @@ class StaticPictureCache {
   // Once the sender has left a request without any frame for longer than a keyframe takes, this returns
   // copies of the frames, which are marked as replayed.
   std::vector<std::shared_ptr<Frame>> PollReplay(Timestamp now);
+  // A viewer who has seen a replayed frame before cannot take the replay. So once after each replay, this
+  // returns the last picture as a new keyframe with a later position, when `worker_pool` has encoded it.
+  std::optional<Result<Frame>> PollStillPicture(WorkerPool& worker_pool);
 
  private:
   // Empty from an overflow until the next keyframe.
@@ -22,6 +28,14 @@ class StaticPictureCache {
   size_t byte_count_ = 0;
   // Of the first request since the last frame or replay.
   std::optional<Timestamp> request_time_;
+  bool is_still_picture_due_ = false;
+  // Of the still pictures since the last frame.
+  int still_picture_count_ = 0;
+  // The latest encode, and the position of its last input. At most one runs at a time.
+  std::shared_future<Result<Frame>> still_picture_;
+  std::optional<FramePosition> encoded_position_;
+  // Kept here, so that a work item that a stopping pool drops does not break the future.
+  std::shared_ptr<std::promise<Result<Frame>>> promise_;
 };
 
 }  // namespace ronde

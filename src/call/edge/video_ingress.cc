@@ -277,7 +277,19 @@ void VideoIngress::ReplayStaticPictures() {
       context_.counters.Increment("edge_replayed_screen_frames");
       layer.publication->SendFrame(frame);
     }
+    if (context_.codec_pool != nullptr) PublishStillPicture(layer);
   }
+}
+
+void VideoIngress::PublishStillPicture(Layer& layer) {
+  std::optional<Result<Frame>> picture = layer.static_picture->PollStillPicture(*context_.codec_pool);
+  if (!picture) return;
+  if (!*picture) return context_.counters.Increment("edge_failed_still_pictures");
+  const auto frame = std::make_shared<Frame>(*std::move(*picture));
+  frame->publish_time = context_.scheduler.GetWallTime();
+  last_position_ = std::max(last_position_, std::optional(frame->position));
+  context_.counters.Increment("edge_still_pictures");
+  layer.publication->SendFrame(frame);
 }
 
 // Firefox sends no temporal layers without simulcast, whatever it is asked for. Its viewers would be budgeted

@@ -88,6 +88,7 @@ class VideoIngress {
   void RaiseProfile(StreamProfile profile);
   void SendDueKeyframeRequests();
   void ReplayStaticPictures();
+  void PublishStillPicture(Layer& layer);
   void DetectSilentSender();
   void UpdateSourceStates();
   bool LacksKeyframe(int layer_index) const;

@@ -6,6 +6,8 @@
 #include "call/edge/stream_prefetcher.h"
 #include "call/edge/video_ingress.h"
 #include "media/policy/delivery_policy.h"
+#include "media/video_codec/image_decoder.h"
+#include "media/video_codec/image_encoder.h"
 #include "testing/fake_cluster/fake_cluster.h"
 #include "testing/known_issue.h"
 
@@ -234,6 +236,61 @@ TEST_F(VideoPathTest, MarksAllButTheLastFrameOfAReplayAsOutdated) {
   ASSERT_EQ(viewer.connection.sent_frames.size(), 50);
   for (size_t index = 0; index < 50; ++index)
     EXPECT_EQ(viewer.connection.sent_frames[index].frame->is_outdated, index < 49) << index;
+}
+
+struct InlineWorkerPool : WorkerPool {
+  void SubmitWork(WorkItem item) override { item.work(); }
+  TimeDelta GetCpuTime() const override { return {}; }
+};
+
+TEST_F(VideoPathTest, SendsAStillPictureToAViewerWhoReturnsToAStaticScreen) {
+  StartSender(SourceKind::kScreen);
+  InlineWorkerPool worker_pool;
+  contexts_[0].codec_pool = &worker_pool;
+  ImageEncoder encoder(Codec::kVp8, {720, 720, 5, 1, DataRate::FromKbps(720)});
+  const auto send_slide = [&](uint8_t luma) {
+    const Image image(720, 720);
+    FillImage(image.GetView(), {luma});
+    const auto frame = std::make_shared<Frame>(*encoder.EncodeImage(image.GetView(), {}, false));
+    frame->epoch = Epoch{1};
+    frame->position = {1, CaptureTime(world_.GetNow().time_since_epoch())};
+    for (int index = 0; index < kMaxSimulcastLayers; ++index)
+      ingress_->HandleFrame(index, std::make_shared<Frame>(*frame), world_.GetNow());
+    world_.RunFor(4s);
+  };
+  // Decodes from the viewer's frame with `first_index` on, and returns the luma of each picture.
+  const auto list_slides = [](const Viewer& viewer, size_t first_index) {
+    const std::unique_ptr<ImageDecoder> decoder = CreateVp8Decoder();
+    std::vector<int> slides;
+    for (const auto& sent : std::span(viewer.connection.sent_frames).subspan(first_index))
+      slides.push_back(((*decoder->DecodeFrame(sent.frame->payload))->GetView().GetPixel(99, 99).y + 20) /
+                       40);
+    return slides;
+  };
+  Viewer& returning_viewer = AddViewer(720);
+  const Viewer& steady_viewer = AddViewer(720);
+  world_.RunFor(100ms);
+  send_slide(40);
+  send_slide(80);
+  for (const size_t first_index : {2, 3}) {
+    returning_viewer.slot.ApplyDecision(std::nullopt, {}, false);
+    ApplyPolicy(returning_viewer);
+    world_.RunFor(4s);
+    EXPECT_THAT(list_slides(returning_viewer, first_index), testing::ElementsAre(2));
+  }
+  // The sender's next frame is no keyframe, and is not decodable after a still picture.
+  send_slide(120);
+  EXPECT_THAT(list_slides(returning_viewer, 4), testing::ElementsAre(3));
+  EXPECT_THAT(list_slides(steady_viewer, 0), testing::ElementsAre(1, 2, 3));
+  const auto& frames = returning_viewer.connection.sent_frames;
+  for (size_t index = 1; index < frames.size(); ++index)
+    EXPECT_GT(frames[index].frame->position, frames[index - 1].frame->position);
+
+  ingress_->SetPublished(false);
+  returning_viewer.slot.ApplyDecision(std::nullopt, {}, false);
+  ApplyPolicy(returning_viewer);
+  world_.RunFor(4s);
+  EXPECT_EQ(frames.size(), 5);
 }
 
 TEST_F(VideoPathTest, TellsOtherNodesWhenTheSenderOfAScreenIsSilent) {

@@ -27,6 +27,8 @@ class DecodabilityTracker {
     return frame.is_keyframe && (frame.refresh == Refresh::kInstant || allows_gradual_refresh_);
   }
   bool IsDecodable(const Frame& frame) const;
+  // False before the first frame, and after a still picture.
+  bool HasReference() const { return last_sequence_ != 0; }
   // Records that the consumer received `frame`, which must be decodable.
   void AcceptFrame(const Frame& frame);
 
@@ -39,5 +41,9 @@ class DecodabilityTracker {
 
 // Returns true if `frame` depends on the base temporal layer only.
 bool IsLayerSync(const Frame& frame);
+
+// Returns true for a keyframe that the ingress node has encoded from the last picture of a static screen. It
+// has no `sequence` in the sender's stream, so only another keyframe is decodable after it.
+inline bool IsStillPicture(const Frame& frame) { return frame.is_replayed && frame.sequence == 0; }
 
 }  // namespace ronde

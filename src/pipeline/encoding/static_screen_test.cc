@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "pipeline/encoding/encoding_test_support.h"
+#include "testing/known_issue.h"
 
 namespace ronde {
 namespace {
@@ -87,6 +88,14 @@ TEST_F(StaticScreenTest, CompositeShowsOnlyTheLastFrameOfAReplay) {
     for (const TileStamp& tile : viewed.stamp.tiles)
       ASSERT_EQ(tile.capture_time, slides.back().stamp.capture_time);
   }
+}
+
+TEST_F(StaticScreenTest, TranscodeRepeatsItsLastPictureAfterThePositionOfAReturningViewer) {
+  const StreamLocation location = StartTranscode();
+  const TestViewer& first_viewer = cluster_.AddViewer(0, location);
+  SendSlides();
+  const FramePosition shown_position = first_viewer.frames.back().frame->position;
+  ExpectKnownIssue("CLIENT-22", JoinTranscode(location).frames.at(0).frame->position > shown_position);
 }
 
 TEST_F(StaticScreenTest, TranscodeRepeatsItsLastPictureForALaterViewerUnlessItIsWithdrawn) {

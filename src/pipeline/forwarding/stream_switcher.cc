@@ -156,8 +156,9 @@ void StreamSwitcher::HandleFrame(StreamId stream_id, const FramePointer& frame) 
   // Asking for a keyframe would only cause the next replay.
   if (frame->is_replayed && !IsAfterLastPosition(frame->position, {})) return;
   if (pending_ && pending_->target.location.stream_id == stream_id) {
-    HandlePendingFrame(frame);
-  } else {
+    // The current stream already shows that picture, and its next frame would not be decodable after it.
+    if (!IsStillPicture(*frame) || !current_ || !decodability_.HasReference()) HandlePendingFrame(frame);
+  } else if (!IsStillPicture(*frame) || !decodability_.HasReference()) {
     HandleCurrentFrame(frame);
   }
 }
@@ -213,8 +214,9 @@ void StreamSwitcher::DeliverFrame(const FramePointer& frame) {
 
 void StreamSwitcher::DeliverDecodableFrame(const FramePointer& frame) {
   if (!IsAfterLastPosition(frame->position, {}) || !decodability_.IsDecodable(*frame)) {
-    // An upper temporal layer recovers by itself at its next sync frame.
-    if (frame->temporal_layer == 0 && !pending_) current_->subscription->RequestKeyframe();
+    // An upper temporal layer recovers by itself at its next sync frame. A still picture follows a replay.
+    if (frame->temporal_layer == 0 && !pending_ && (!frame->is_replayed || decodability_.HasReference()))
+      current_->subscription->RequestKeyframe();
     // That of a static screen may never come.
     if (dropped_frames_ && current_->target.can_be_static && frame->temporal_layer > 0 &&
         !frame->is_replayed && IsAfterLastPosition(frame->position, {}))

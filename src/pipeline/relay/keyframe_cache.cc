@@ -1,5 +1,7 @@
 #include "pipeline/relay/keyframe_cache.h"
 
+#include "media/model/frame_dependencies.h"
+
 namespace ronde {
 namespace {
 
@@ -9,6 +11,7 @@ constexpr size_t kMaxUpperFrameCount = 8;
 }  // namespace
 
 void KeyframeCache::AddFrame(const FramePointer& frame, Timestamp now) {
+  if (IsStillPicture(*frame)) return;
   if (frame->is_keyframe && frame->codec != Codec::kOpus) {
     base_frame_count_ = 0;
     keyframe_time_ = now;

@@ -1,0 +1,44 @@
+#include "media/video_codec/still_picture.h"
+
+#include <gmock/gmock.h>
+#include <libyuv.h>
+
+#include "media/model/frame_dependencies.h"
+#include "media/video_codec/image_decoder.h"
+#include "media/video_codec/image_encoder.h"
+#include "media/video_codec/test_pattern.h"
+
+namespace ronde {
+namespace {
+
+TEST(StillPictureTest, ShowsTheLastPictureToANewDecoder) {
+  for (const Codec codec : {Codec::kVp8, Codec::kH264}) {
+    const Image image(1920, 1080);
+    const ImageView& source = image.GetView();
+    ImageEncoder encoder(codec, {1920, 1080, 5, 1, DataRate::FromKbps(4000)});
+    std::vector<FramePointer> frames;
+    for (int index = 0; index < 3; ++index) {
+      DrawTestPattern(source, index, index);
+      frames.push_back(std::make_shared<Frame>(*encoder.EncodeImage(source, {}, false)));
+    }
+    const Result<Frame> frame = EncodeStillPicture(frames);
+    ASSERT_TRUE(frame && IsStillPicture(*frame) && frame->codec == codec);
+    const ImagePointer decoded = *CreateImageDecoder(codec)->DecodeFrame(frame->payload);
+    EXPECT_GT(libyuv::CalcFramePsnr(decoded->GetView().planes[0], decoded->GetView().strides[0],
+                                    source.planes[0], source.strides[0], source.width, source.height),
+              35);
+  }
+}
+
+TEST(StillPictureTest, RefusesUndecodableFramesAndSizesBeyondTheEncoders) {
+  const FramePointer corrupt = std::make_shared<Frame>(Frame{.payload = Bytes(99, 0xff)});
+  EXPECT_FALSE(EncodeStillPicture({&corrupt, 1}));
+  const Image image(8, 8);
+  FillImage(image.GetView(), kBlack);
+  ImageEncoder encoder(Codec::kVp8, {8, 8, 5, 1, DataRate::FromKbps(100)});
+  const FramePointer small = std::make_shared<Frame>(*encoder.EncodeImage(image.GetView(), {}, false));
+  EXPECT_THAT(EncodeStillPicture({&small, 1}).GetError().message, testing::HasSubstr("width=8"));
+}
+
+}  // namespace
+}  // namespace ronde
