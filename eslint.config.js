@@ -10,7 +10,7 @@ const pageGlobals = Object.fromEntries(
 );
 
 export default typescript.config(
-  { ignores: ["build", "web/sdk/dist"] },
+  { ignores: ["build", "web/*/dist", "web/server/src/openapi.ts"] },
   js.configs.recommended,
   { rules: { eqeqeq: "error", "prefer-const": "error" } },
   {

@@ -14,21 +14,28 @@ export function bundleScript(fileName, env = process.env) {
   });
 }
 
-/** Likewise for a script that imports "ronde-client", which is packed and installed as an application would. */
-export function bundleApplication(fileName) {
-  const directory = mkdtempSync(join(tmpdir(), "ronde-sdk-"));
-  const env = { ...process.env, PATH: getPath("../../node_modules/.bin") + delimiter + process.env.PATH };
+const NPM_ENV = { ...process.env, PATH: getPath("../../node_modules/.bin") + delimiter + process.env.PATH };
+
+/** Packs the package in `web/NAME`, and installs it in `directory` as an application would. */
+export function installPackage(name, directory) {
   const runNpm = (...npmArguments) =>
     execFileSync("npm", [...npmArguments, "--offline", "--silent"], {
       cwd: directory,
-      env,
+      env: NPM_ENV,
       encoding: "utf8",
     });
+  // A copy, because concurrent tests would share the package's output directory.
+  for (const path of ["web", "docs/integrate"])
+    cpSync(getPath(`../../${path}`), join(directory, path), { recursive: true });
+  runNpm("install", "--prefix=.", "--no-audit", runNpm("pack", `./web/${name}`).trim());
+}
+
+/** Like `bundleScript`, for a script that imports "ronde-client". */
+export function bundleApplication(fileName) {
+  const directory = mkdtempSync(join(tmpdir(), "ronde-sdk-"));
   try {
-    // A copy, because concurrent tests would share the package's output directory.
-    cpSync(getPath("../../web"), join(directory, "web"), { recursive: true });
-    runNpm("install", "--prefix=.", "--no-audit", runNpm("pack", "./web/sdk").trim());
-    return bundleScript(fileName, { ...env, NODE_PATH: join(directory, "node_modules") });
+    installPackage("sdk", directory);
+    return bundleScript(fileName, { ...NPM_ENV, NODE_PATH: join(directory, "node_modules") });
   } finally {
     rmSync(directory, { recursive: true });
   }

@@ -1,0 +1,8 @@
+export { RondeApi } from "./api.js";
+export type { ApiOptions, Call, CallSummary, Participant, Recording } from "./api.js";
+export { RondeError } from "./error.js";
+export type { components, operations } from "./openapi.js";
+export { createJoinToken } from "./token.js";
+export type { JoinGrant, SigningKey } from "./token.js";
+export { verifyWebhook } from "./webhook.js";
+export type { WebhookEvent } from "./webhook.js";

@@ -1,0 +1,66 @@
+import { readSecret, RondeError } from "./error.js";
+import { importHmacKey } from "./hmac.js";
+
+/** The cluster's `token_key`, or a scoped key. */
+export type SigningKey = string | { name: string; secret: string };
+
+export interface JoinGrant {
+  callId: string;
+  /** A new join with the same identity replaces the earlier one. */
+  identity: string;
+  /** The display name. */
+  name?: string;
+  /** How long the token can be used to join. Default: 3600. */
+  lifetimeSeconds?: number;
+  /** The composite's layout. The earliest participant's value applies. */
+  layout?: "grid" | "speaker";
+  /** Default: true. */
+  canPublish?: boolean;
+  /** Default: false. */
+  canRecord?: boolean;
+}
+
+function encodeBase64Url(bytes: Uint8Array): string {
+  return btoa(String.fromCharCode(...bytes))
+    .replaceAll("+", "-")
+    .replaceAll("/", "_")
+    .replaceAll("=", "");
+}
+
+function encodeJson(value: object): string {
+  return encodeBase64Url(new TextEncoder().encode(JSON.stringify(value)));
+}
+
+/** Returns the JWT with which one participant joins a call. */
+export async function createJoinToken(key: SigningKey, grant: JoinGrant): Promise<string> {
+  const { callId, identity, name, lifetimeSeconds = 3600, layout, canPublish, canRecord, ...rest } = grant;
+  // A misspelled restriction must not grant the default.
+  const [unknownName] = Object.keys(rest);
+  if (unknownName !== undefined) throw new RondeError("invalid_argument", `unknown field "${unknownName}"`);
+  if (typeof callId !== "string" || typeof identity !== "string" || !callId || !identity)
+    throw new RondeError("invalid_argument", "callId and identity must be nonempty strings");
+  if (!Number.isFinite(lifetimeSeconds) || lifetimeSeconds <= 0)
+    throw new RondeError("invalid_argument", `lifetimeSeconds=${lifetimeSeconds} must be a positive number`);
+
+  const isScoped = typeof key === "object";
+  const secret = readSecret("the signing key", isScoped ? key.secret : key);
+  const issueSeconds = Math.floor(Date.now() / 1000);
+  const header = { alg: "HS256", typ: "JWT", kid: isScoped ? key.name : undefined };
+  const claims = {
+    call: callId,
+    sub: identity,
+    name,
+    layout,
+    can_publish: canPublish,
+    can_record: canRecord,
+    iat: issueSeconds,
+    exp: issueSeconds + Math.ceil(lifetimeSeconds),
+  };
+  const text = `${encodeJson(header)}.${encodeJson(claims)}`;
+  const signature = await crypto.subtle.sign(
+    "HMAC",
+    await importHmacKey(secret),
+    new TextEncoder().encode(text),
+  );
+  return `${text}.${encodeBase64Url(new Uint8Array(signature))}`;
+}
