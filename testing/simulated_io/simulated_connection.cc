@@ -96,16 +96,16 @@ class SimulatedConnection::Channel : public std::enable_shared_from_this<Channel
   void TransmitSegment(Segment segment) {
     if (const std::shared_ptr<Backlog> backlog = backlog_.lock())
       return backlog->push_back(std::move(segment));
-    if (UpdateArrivalTime()) return DeliverSegment(std::move(segment));
+    if (UpdateArrivalTime(segment.size)) return DeliverSegment(std::move(segment));
     const auto backlog = std::make_shared<Backlog>();
     backlog->push_back(std::move(segment));
     ScheduleRetransmission(backlog);
   }
 
   // Returns false if the link is blocked.
-  bool UpdateArrivalTime() {
+  bool UpdateArrivalTime(size_t size = 0) {
     const std::optional<Timestamp> time =
-        source_.GetWorld().GetNetwork().GenerateArrivalTime(source_, destination_);
+        source_.GetWorld().GetNetwork().GenerateArrivalTime(source_, destination_, size);
     if (time) last_arrival_time_ = std::max(last_arrival_time_, *time);
     return time.has_value();
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <ranges>
 
 #include "base/io/disk.h"
 #include "base/io/scheduler.h"
@@ -43,6 +44,7 @@ class SimulatedDisk : public Disk {
   // The current contents, unsynced writes included.
   Snapshot TakeSnapshot() const;
   void RestoreSnapshot(const Snapshot& snapshot);
+  auto ListFileNames() const { return std::views::keys(files_); }
   void Wipe() { files_.clear(); }
 
  private:

@@ -28,6 +28,16 @@ constexpr auto kWatchEventCost = 4us;
 constexpr size_t kSnapshotPageSize = 2000;
 constexpr int kSnapshotDurationFactor = 3;
 
+// With its response, and its copies to the other members.
+size_t EstimateWireSize(const MetadataTransaction& transaction) {
+  constexpr size_t kOperationSize = 150;
+  constexpr size_t kCopyCount = 3;
+  size_t size = kOperationSize * (1 + transaction.GetOperationCount());
+  for (const MetadataWrite& write : transaction.writes)
+    size += kCopyCount * (write.key.size() + (write.value ? write.value->size() : 0));
+  return size;
+}
+
 Status ValidateBatch(const std::vector<MetadataTransaction>& transactions) {
   const size_t max_count =
       MetadataTransaction::kMaxOperationCount - (transactions.size() > 1 ? transactions.size() : 0);
@@ -70,6 +80,10 @@ class SimulatedMetadataService::Client : public BatchMetadataStore {
     });
     if (!service_.IsConnected(host_)) return;
 
+    if (service_.GetHostDelay(host_) > 0us) {
+      for (const MetadataTransaction& transaction : transactions)
+        service_.world_.GetNetwork().AddMeteredBytes(host_, EstimateWireSize(transaction));
+    }
     RandomSource& random = host_.GetShard().GetRandomSource();
     TimeDelta delay = service_.GenerateLatency(host_, random);
     std::weak_ptr<Request> weak_request = request;
@@ -145,9 +159,13 @@ void SimulatedMetadataService::SetHostDelay(const SimulatedHost& host, TimeDelta
   delays_by_ip_[host.GetIp()] = delay;
 }
 
-TimeDelta SimulatedMetadataService::GenerateLatency(const SimulatedHost& host, RandomSource& random) const {
+TimeDelta SimulatedMetadataService::GetHostDelay(const SimulatedHost& host) const {
   const auto delay = delays_by_ip_.find(host.GetIp());
-  return latency_ + (delay == delays_by_ip_.end() ? 0us : delay->second) + random.GenerateDelay(jitter_);
+  return delay == delays_by_ip_.end() ? 0us : delay->second;
+}
+
+TimeDelta SimulatedMetadataService::GenerateLatency(const SimulatedHost& host, RandomSource& random) const {
+  return latency_ + GetHostDelay(host) + random.GenerateDelay(jitter_);
 }
 
 void SimulatedMetadataService::SetAvailable(bool is_available) {

@@ -67,6 +67,7 @@ class SimulatedMetadataService {
   // Direct access, without latency or faults.
   Result<MetadataResponse> ApplyTransaction(const MetadataTransaction& transaction);
   std::vector<MetadataEntry> ReadRange(const MetadataRange& range) const;
+  const std::map<std::string, MetadataEntry>& GetEntries() const { return entries_; }
   uint64_t GetTransactionCount() const { return transaction_count_; }
 
   // As a restore of etcd, it takes the revision back too. The service must be unavailable.
@@ -93,6 +94,7 @@ class SimulatedMetadataService {
 
   bool IsConnected(const SimulatedHost& host) const;
   bool CanDeliverChanges(const SimulatedHost& host) const;
+  TimeDelta GetHostDelay(const SimulatedHost& host) const;
   TimeDelta GenerateLatency(const SimulatedHost& host, RandomSource& random) const;
   // Returns when the batch, which arrives now, is applied.
   Timestamp QueueBatch(const std::vector<MetadataTransaction>& transactions);

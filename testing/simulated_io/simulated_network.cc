@@ -13,6 +13,11 @@ constexpr uint16_t kEphemeralPortCount = 28000;
 // its receive buffer.
 constexpr TimeDelta kMaxReceiveQueueDelay = 5s;
 
+constexpr size_t kUdpHeaderSize = 28;
+// Of a segment and of its acknowledgement.
+constexpr size_t kTcpHeaderSize = 2 * 52;
+constexpr size_t kTcpPayloadSize = 1448;
+
 bool IsImpaired(const LinkConditions& link) {
   return link.jitter > 0us || link.loss_probability > 0 || link.duplication_probability > 0 ||
          link.reordering_probability > 0;
@@ -63,6 +68,9 @@ class SimulatedNetwork::Socket : public DatagramSocket {
     SimulatedHost* destination_host = network_.world_.FindHost(destination);
     if (destination_host == nullptr || network_.FindSocket(host_, address_.port) != this) return *message_;
     const LinkConditions conditions = network_.GetConditions(host_, *destination_host);
+    if (conditions.is_metered && !conditions.is_blocked)
+      network_.AddMeteredBytes(
+          host_, size + (size + segment_size - 1) / std::max<size_t>(segment_size, 1) * kUdpHeaderSize);
     // The datagrams of a message share one task, unless the link treats each differently.
     const size_t burst_size = IsImpaired(conditions) ? segment_size : size;
     for (size_t offset = 0; offset < size && !conditions.is_blocked; offset += burst_size) {
@@ -185,10 +193,18 @@ void SimulatedNetwork::SetPartitioned(const SimulatedHost& first, const Simulate
 }
 
 std::optional<Timestamp> SimulatedNetwork::GenerateArrivalTime(SimulatedHost& source,
-                                                               const SimulatedHost& destination) {
+                                                               const SimulatedHost& destination,
+                                                               size_t size) {
   const LinkConditions conditions = GetConditions(source, destination);
   if (conditions.is_blocked) return std::nullopt;
+  if (conditions.is_metered) AddMeteredBytes(source, size + (size / kTcpPayloadSize + 1) * kTcpHeaderSize);
   return AddLinkDelay(source, destination, conditions, source.GetNow());
+}
+
+uint64_t SimulatedNetwork::CountMeteredBytes() const {
+  uint64_t byte_count = 0;
+  for (const HostState& host : hosts_) byte_count += host.metered_byte_count;
+  return byte_count;
 }
 
 LinkConditions SimulatedNetwork::GetConditions(const SimulatedHost& source,

@@ -24,6 +24,7 @@ struct LinkConditions {
   double reordering_probability = 0;
   TimeDelta reordering_delay = 10ms;  // The maximum extra delay of a reordered or duplicated datagram.
   bool is_blocked = false;            // Datagrams are lost, and connections stall.
+  bool is_metered = false;            // See `CountMeteredBytes`.
 };
 
 // The links between hosts, and the ports that are bound on them.
@@ -53,8 +54,15 @@ class SimulatedNetwork {
   void SetPartitioned(const SimulatedHost& first, const SimulatedHost& second, bool is_partitioned);
   void SetDatagramFilter(DatagramFilter filter) { datagram_filter_ = std::move(filter); }
 
-  // Returns when a packet that is sent now arrives, or nothing if the link is blocked.
-  std::optional<Timestamp> GenerateArrivalTime(SimulatedHost& source, const SimulatedHost& destination);
+  // Returns when a TCP message of `size` bytes that is sent now arrives, or nothing if the link is blocked.
+  std::optional<Timestamp> GenerateArrivalTime(SimulatedHost& source, const SimulatedHost& destination,
+                                               size_t size = 0);
+  // The IP bytes that were sent on metered links. Only the serial shard may count them.
+  uint64_t CountMeteredBytes() const;
+  // For traffic that is modelled without packets.
+  void AddMeteredBytes(const SimulatedHost& host, uint64_t byte_count) {
+    GetHostState(host).metered_byte_count += byte_count;
+  }
 
   std::unique_ptr<DatagramSocket> BindDatagramSocket(SimulatedHost& host, uint16_t port);
   Registration ServeHttp(SimulatedHost& host, uint16_t port, HttpService& service);
@@ -77,6 +85,7 @@ class SimulatedNetwork {
     std::unordered_map<uint32_t, Link> links;  // By the destination's index; only those with state.
     std::unordered_map<uint16_t, Socket*> sockets;
     std::unordered_map<uint16_t, HttpService*> http_services;
+    uint64_t metered_byte_count = 0;
   };
 
   HostState& GetHostState(const SimulatedHost& host);

@@ -8,6 +8,8 @@ namespace {
 
 // A client's timeout for its first join.
 constexpr TimeDelta kJoinDeadline = 1s;
+// Between regions: to the directory's leader, from there to its majority, and to the call's home.
+constexpr int kRoundTripsPerJoin = 3;
 // For a leave to cross the client's link and be committed, without a fault.
 constexpr TimeDelta kLeaveDelay = 1s;
 // A node learns of an outage from a transaction that times out.
@@ -154,7 +156,7 @@ class AdmissionCheck {
     const bool is_refused_for_load = connection.retry_delay > 0s && !connection.is_refused_for_control_plane;
     const bool is_unavailable =
         !connection.admitted_time && connection.error_code == "unavailable" && !is_refused_for_load;
-    const bool is_prompt = end - start < kJoinDeadline;
+    const bool is_prompt = end - start < kJoinDeadline + kRoundTripsPerJoin * cluster_.GetMaxRoundTrip();
     if (!cluster_.HasFault(start - kResumeDeadline, end)) {
       Require(is_prompt && !is_unavailable, connection,
               "was neither admitted nor refused for a cause, without a fault");

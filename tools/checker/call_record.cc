@@ -66,7 +66,9 @@ void CallRecord::FindNewTiles(RenditionOutput& output) const {
       for (const SentFrameRecord& sent : FindSentFrames(*source, tile.capture_time)) {
         entry_time = std::min(entry_time, sent.entry_time.value_or(entry_time));
       }
-      if (entry_time != RunTime::max()) frame.new_tile_entry_times.push_back(entry_time);
+      if (entry_time != RunTime::max())
+        frame.new_tile_entry_times.push_back(entry_time +
+                                             GetRegionDelay(source->client_index, output.writer.id));
     }
   }
 }

@@ -16,7 +16,8 @@ namespace ronde::tools {
 struct RenditionFrame {
   ClientIndex viewer_index = 0;
   const ReceivedFrameRecord* record = nullptr;
-  // For each on-time tile whose frame no earlier composite frame showed: when that frame entered the cluster.
+  // For each on-time tile whose frame no earlier composite frame showed: when that frame entered the cluster,
+  // plus its distance to the writer.
   std::vector<RunTime> new_tile_entry_times;
   bool has_several_viewers = false;
 };
@@ -55,6 +56,12 @@ class CallRecord {
                                                      RunTime end) const;
   bool IsStaticScreen(std::optional<PlannedSource> source) const {
     return source && source->kind == SourceKind::kScreen && plan.GetGroup(call).slide_interval;
+  }
+  int GetRegion(ClientIndex client_index) const { return plan.clients[client_index].region_index; }
+  // The one-way delay of the shortest route between a client's region and a node's.
+  TimeDelta GetRegionDelay(ClientIndex client_index, NodeId node_id) const {
+    return cluster.GetLayout().GetShortestDelay(GetRegion(client_index),
+                                                cluster.GetLayout().GetRegionOfNode(node_id));
   }
   // Returns when the call's first camera was on.
   std::optional<RunTime> FindFirstCameraTime() const;

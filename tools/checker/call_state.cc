@@ -125,7 +125,7 @@ std::vector<CallChange> ListLostSpeakerOrders(const RunHistory& history, const L
                                               const ClusterTimeline& cluster, const PlannedCall& call) {
   std::vector<CallChange> changes;
   std::vector<RunTime> loss_times;
-  for (const NodeEventRecord& event : history.node_events) {
+  for (const NodeEventRecord& event : cluster.GetEvents()) {
     if (!LosesAllEdges(history, cluster, call, event.apply_time)) continue;
     loss_times.push_back(event.apply_time);
     // The cluster can detect the latest speaker with a camera again only if that turn is still in progress.

@@ -188,6 +188,9 @@ ResourceFigures MeasureResources(const RunHistory& history) {
   figures.backbone_mbps =
       GetMeanRate(workload, history.node_samples, get_node_id,
                   [](const NodeSampleRecord& sample) { return sample.backbone_bytes_sent * 8e-6; });
+  figures.region_link_mbps = GetMeanRate(
+      workload, history.regions.traffic_samples, [](const RegionTrafficRecord&) { return 0; },
+      [](const RegionTrafficRecord& sample) { return sample.byte_count * 8e-6; });
   for (const ResourceSampleRecord& sample : history.resource_samples) {
     figures.max_node_mib =
         std::max(figures.max_node_mib.value_or(0), sample.max_node_resident_bytes / 0x1p20);
@@ -204,12 +207,18 @@ ResourceFigures MeasureResources(const RunHistory& history) {
 }
 
 // An incarnation was declared failed if a node stops listing it as live, or if it is replaced by a later one.
-void CountFalseFailovers(const RunHistory& history, const ClusterTimeline& cluster, RunFindings& findings) {
+void CountFalseFailovers(const RunHistory& history, RunFindings& findings) {
   std::map<NodeIdentity, RunTime> first_sample_times;
   std::set<NodeIdentity> failed_nodes;
   const auto add_failure = [&](NodeIdentity node, const NodeSampleRecord& sample) {
-    if (!failed_nodes.insert(node).second || cluster.HasFault(node.id, first_sample_times[node], sample.time))
-      return;
+    // A cell keeps its own nodes, whatever happens between the regions.
+    const auto is_cause = [&](const NodeEventRecord& event) {
+      return event.apply_time <= sample.time &&
+             first_sample_times[node] <
+                 event.rebuild_time.value_or(event.undo_time.value_or(RunTime::max())) &&
+             std::ranges::count(event.node_ids, node.id) > 0;
+    };
+    if (!failed_nodes.insert(node).second || std::ranges::any_of(history.node_events, is_cause)) return;
     ++findings.false_failover_count;
     findings.first_false_failovers.AddCase(-sample.time.count(), [&] {
       return FormatCase(

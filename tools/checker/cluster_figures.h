@@ -27,6 +27,7 @@ struct ResourceFigures {
   std::optional<double> total_cores;
   std::optional<double> encoder_cores;
   std::optional<double> backbone_mbps;
+  std::optional<double> region_link_mbps;
   std::optional<double> max_node_mib;
   double received_packets_per_second = 0;
 };
@@ -37,6 +38,6 @@ SlotFigures MeasureSlots(const RunPlan& plan, const LinkTimeline& links, const C
                          RunFindings& findings);
 
 ResourceFigures MeasureResources(const RunHistory& history);
-void CountFalseFailovers(const RunHistory& history, const ClusterTimeline& cluster, RunFindings& findings);
+void CountFalseFailovers(const RunHistory& history, RunFindings& findings);
 
 }  // namespace ronde::tools

@@ -86,8 +86,13 @@ class CompositeInspector {
     // exit time does not show when it was written.
     const NodeId edge_node =
         call_.history.clients[current_->viewer_index].connections.at(record.connection_index).node_id;
+    const DeploymentLayout& layout = call_.cluster.GetLayout();
+    const bool has_lossy_route =
+        layout.GetLink(call_.GetRegion(current_->viewer_index), layout.GetRegionOfNode(writer_node_))
+            .loss_percent > 0;
     const bool is_exit_time_usable =
-        !record.was_retransmitted && (last == nullptr || last->connection_index == record.connection_index) &&
+        !has_lossy_route && !record.was_retransmitted &&
+        (last == nullptr || last->connection_index == record.connection_index) &&
         !call_.links.IsImpaired(current_->viewer_index, LinkSide::kDownlink,
                                 start - GetLinkRecoveryAllowance(), record.exit_time) &&
         !call_.cluster.CanDelayPackets(edge_node, start, record.exit_time) &&

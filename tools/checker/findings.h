@@ -114,12 +114,18 @@ struct RunFindings {
   PromiseFindings admission;
   PromiseFindings api;
   PromiseFindings webhooks;
+  PromiseFindings residency;
+  PromiseFindings single_home;
+  PromiseFindings partition;
+  PromiseFindings isolation;
 
   LatencyFindings forward_delay;
   LatencyFindings composite_delay;
   LatencyFindings join_latency;
   LatencyFindings switch_latency;
   LatencyFindings resume_latency;
+  LatencyFindings cell_resume_latency;
+  LatencyFindings partition_resume_latency;  // From the healing.
   // Until the demanded source is back, whereas a substitute camera ends `resume_latency` too.
   DurationHistogram full_resume_latency;
   std::map<EventAction, DurationHistogram> resume_latency_by_action;
@@ -164,6 +170,9 @@ struct RunFindings {
   WorstCases longest_gaps;
   ShareCounter saved_microseconds;
 
+  std::optional<int64_t> max_region_copy_count;  // Absent without a window that is free of faults.
+  WorstCases most_region_copies;
+
   int64_t false_failover_count = 0;
   WorstCases first_false_failovers;
 
@@ -174,7 +183,7 @@ template <typename Findings>
 using NamedFindings = std::pair<std::string_view, Findings RunFindings::*>;
 
 // The keys of the report.
-inline constexpr std::array<NamedFindings<PromiseFindings>, 13> kPromiseKeys = {{
+inline constexpr std::array<NamedFindings<PromiseFindings>, 17> kPromiseKeys = {{
     {"recording", &RunFindings::recording},
     {"single_writer", &RunFindings::single_writer},
     {"order", &RunFindings::order},
@@ -188,14 +197,20 @@ inline constexpr std::array<NamedFindings<PromiseFindings>, 13> kPromiseKeys = {
     {"admission", &RunFindings::admission},
     {"api", &RunFindings::api},
     {"webhooks", &RunFindings::webhooks},
+    {"residency", &RunFindings::residency},
+    {"single_home", &RunFindings::single_home},
+    {"partition", &RunFindings::partition},
+    {"isolation", &RunFindings::isolation},
 }};
-inline constexpr std::array<NamedFindings<LatencyFindings>, 6> kLatencyKeys = {{
+inline constexpr std::array<NamedFindings<LatencyFindings>, 8> kLatencyKeys = {{
     {"forward_delay_ms", &RunFindings::forward_delay},
     {"composite_delay_ms", &RunFindings::composite_delay},
     {"join_ms", &RunFindings::join_latency},
     {"switch_ms", &RunFindings::switch_latency},
     {"resume_ms", &RunFindings::resume_latency},
     {"freeze_ms", &RunFindings::freeze_duration},
+    {"cell_resume_ms", &RunFindings::cell_resume_latency},
+    {"partition_resume_ms", &RunFindings::partition_resume_latency},
 }};
 
 }  // namespace ronde::tools

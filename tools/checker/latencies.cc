@@ -24,10 +24,14 @@ void MeasureForwardDelay(const ViewerRecord& viewer, const ReceivedFrameRecord& 
                           has_entered)) {
     return;
   }
-  findings.AddSample(frame.exit_time - *sent->entry_time, frame.exit_time, [&] {
+  const TimeDelta delay =
+      frame.exit_time - *sent->entry_time -
+      viewer.call.cluster.GetLayout().GetShortestDelay(viewer.call.GetRegion(source->client_index),
+                                                       viewer.call.GetRegion(viewer.client_index));
+  findings.AddSample(delay, frame.exit_time, [&] {
     return fmt::format("{}: layer={} is_keyframe={} took {:.1f} ms",
                        viewer.DescribeSubscription(source, frame.exit_time), layer_index, frame.is_keyframe,
-                       ToMilliseconds(frame.exit_time - *sent->entry_time));
+                       ToMilliseconds(delay));
   });
 }
 
@@ -40,10 +44,12 @@ void MeasureCompositeDelay(const ViewerRecord& viewer, const ReceivedFrameRecord
     if (next != frames.end() && next->second.record->exit_time < frame.exit_time) return;
   }
   for (const RunTime entry_time : frames.at(frame.frame_number).new_tile_entry_times) {
-    findings.AddSample(frame.exit_time - entry_time, frame.exit_time, [&] {
+    const TimeDelta delay =
+        frame.exit_time - entry_time - viewer.call.GetRegionDelay(viewer.client_index, stream.writer.id);
+    findings.AddSample(delay, frame.exit_time, [&] {
       return fmt::format("{}: a tile of frame_number={} from node {} took {:.1f} ms",
                          viewer.call.DescribeViewer(viewer.client_index, frame.exit_time), frame.frame_number,
-                         ToInteger(stream.writer.id), ToMilliseconds(frame.exit_time - entry_time));
+                         ToInteger(stream.writer.id), ToMilliseconds(delay));
     });
   }
 }

@@ -34,6 +34,12 @@ LinkTimeline::LinkTimeline(const RunPlan& plan) : plan_(plan) {
   }
 }
 
+void LinkTimeline::AddRouteFault(ClientIndex client_index, RunTime start, RunTime end,
+                                 double delivered_share) {
+  for (const LinkSide side : {LinkSide::kUplink, LinkSide::kDownlink})
+    impairments_[client_index].push_back({side, start, end, std::nullopt, delivered_share});
+}
+
 std::vector<LinkTimeline::Impairment> LinkTimeline::FindImpairments(ClientIndex client_index, LinkSide side,
                                                                     RunTime start, RunTime end) const {
   std::vector<Impairment> matches;

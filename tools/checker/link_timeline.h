@@ -14,6 +14,10 @@ class LinkTimeline {
  public:
   explicit LinkTimeline(const RunPlan& plan);
 
+  // Adds a fault between the client and its call's home, which has the effect of one on both sides of its
+  // link.
+  void AddRouteFault(ClientIndex client_index, RunTime start, RunTime end, double delivered_share);
+
   // Returns true if an event limits, impairs or drops the link at some time of the interval.
   bool IsImpaired(ClientIndex client_index, LinkSide side, RunTime start, RunTime end) const;
   // Returns true if one event drops the link for the whole interval.

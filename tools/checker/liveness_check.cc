@@ -59,14 +59,17 @@ void CheckTilesOnTime(const CallRecord& call, RunTime start, PromiseFindings& fi
 void CheckLiveness(const RunHistory& history, PromiseFindings& findings) {
   const Workload& workload = history.plan.workload;
   if (!workload.recovery_deadline) return;
+  const DeploymentLayout layout(workload.cluster);
   std::vector<RunTime> last_sample_times(workload.cluster.node_count);
   for (const NodeSampleRecord& sample : history.node_samples) {
     last_sample_times.at(ToInteger(sample.node.id)) = sample.time;
     if (sample.time < *workload.recovery_deadline) continue;
     const int64_t live_count = std::ssize(sample.live_nodes) + sample.unlisted_live_node_count;
-    findings.CheckFact(sample.has_lease && live_count == workload.cluster.node_count, sample.time, [&] {
+    const int64_t expected_count =
+        std::ssize(layout.GetCell(layout.GetCellOfNode(sample.node.id)).node_indexes);
+    findings.CheckFact(sample.has_lease && live_count == expected_count, sample.time, [&] {
       return fmt::format("node {} has has_lease={} and lists {} of {} nodes", ToInteger(sample.node.id),
-                         sample.has_lease, live_count, workload.cluster.node_count);
+                         sample.has_lease, live_count, expected_count);
     });
   }
   for (size_t node_index = 0; node_index < last_sample_times.size(); ++node_index) {

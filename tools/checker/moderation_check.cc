@@ -58,11 +58,22 @@ bool IsForbidden(const WorkloadEvent& event, ClientIndex target_index,
          source.client_index == target_index;
 }
 
+// The requests go to any node, but one that is killed refuses them at once.
+bool CanHaveHung(const CallRecord& call, RunTime end) {
+  return std::ranges::any_of(call.history.node_events, [&](const NodeEventRecord& event) {
+    const EventAction action = call.cluster.GetDefinition(event).action;
+    return action != EventAction::kKillCell && action != EventAction::kKillNode &&
+           action != EventAction::kKillDirectory && event.apply_time <= end &&
+           end - kResumeDeadline < event.undo_time.value_or(RunTime::max());
+  });
+}
+
 // A request may fail only while a fault lasts.
 void CheckAnswered(const CallRecord& call, const ModerationRecord& record, PromiseFindings& findings) {
   const WorkloadEvent& event = call.plan.events[record.event_index].definition;
   const RunTime end = record.success_time.value_or(call.plan.workload.duration);
-  findings.CheckFact(end <= event.time + kResumeDeadline || call.cluster.HasFault(end - kResumeDeadline, end),
+  findings.CheckFact(end <= event.time + kResumeDeadline ||
+                         call.cluster.HasFault(end - kResumeDeadline, end) || CanHaveHung(call, end),
                      event.time, [&] {
                        return fmt::format("{}: {} had no success for {:.0f} ms, without a fault {}",
                                           call.DescribeViewer(record.client_index, event.time),

@@ -76,8 +76,10 @@ TEST_F(PromiseCheckTest, AcceptsCorrectFailoverAndChecksEveryPromise) {
   const RunReport report = CreateRunReport(history_);
   EXPECT_TRUE(report.is_successful) << report.summary;
   for (const auto& promise : report.figures.at("checked").as_object()) {
-    // CallLogCheckTest has a history for these.
-    if (promise.key() == "admission" || promise.key() == "api" || promise.key() == "webhooks") continue;
+    // CallLogCheckTest and RegionCheckTest have histories for these.
+    const std::set<std::string_view> other_keys = {"admission",   "api",       "webhooks", "residency",
+                                                   "single_home", "partition", "isolation"};
+    if (other_keys.contains(promise.key())) continue;
     EXPECT_GT(promise.value().to_number<int64_t>(), 0) << promise.key();
   }
 }

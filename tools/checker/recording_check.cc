@@ -67,6 +67,10 @@ class RecordingInspector {
     if (!call_.plan.GetGroup(call_.call).stops_recordings &&
         std::ranges::none_of(call_.call.client_indexes, has_joined))
       return;
+    CheckFact(!recording_.not_found_time, nullptr, [&] {
+      return fmt::format("was reported as not found at {:.3f} s", ToSeconds(*recording_.not_found_time));
+    });
+    if (IsUnavailableWithItsCell()) return;
     CheckFact(recording_.error.empty(), nullptr, [&] { return recording_.error; });
     CheckDurability();
     const ReadSegmentRecord* previous = nullptr;
@@ -84,6 +88,26 @@ class RecordingInspector {
   }
 
  private:
+  // True if a cell that stores it is down after the run, and its reads said so.
+  bool IsUnavailableWithItsCell() const {
+    const auto is_lost_home = [&](const NodeEventRecord& event) {
+      const WorkloadEvent& definition = call_.cluster.GetDefinition(event);
+      const std::optional<int> home_cell = call_.cluster.GetScope().FindHomeCell(event.apply_time);
+      return definition.action == EventAction::kKillCell && !event.undo_time && home_cell &&
+             call_.cluster.GetLayout().IsCellInScope(definition, *home_cell);
+    };
+    const auto is_unavailable = [](const std::string& error) {
+      return error.find("status=503") != std::string::npos;
+    };
+    const auto is_read_or_unavailable = [&](const ReadSegmentRecord& segment) {
+      return IsIntact(segment) || is_unavailable(segment.read_error);
+    };
+    return std::ranges::any_of(call_.cluster.GetEvents(), is_lost_home) &&
+           (is_unavailable(recording_.error) ||
+            (recording_.error.empty() && !std::ranges::all_of(recording_.segments, IsIntact))) &&
+           std::ranges::all_of(recording_.segments, is_read_or_unavailable);
+  }
+
   bool WasStartDuringOutage() const {
     const std::optional<RunTime> outage_end = call_.cluster.FindOutageEnd(
         recording_.start_request_time - kResumeDeadline, recording_.start_request_time + kStartDeadline);
@@ -99,8 +123,8 @@ class RecordingInspector {
   // True if there were failed attempts, and each went to a node that was stopped or cut off.
   bool WasStartSentToFailedNodes() const {
     const auto has_fault = [this](const FailedAttemptRecord& attempt) {
-      return call_.cluster.CanDisconnectNode(attempt.node_id, attempt.send_time - kResumeDeadline,
-                                             attempt.end_time);
+      return call_.cluster.GetDeployment().CanDisconnectNode(
+          attempt.node_id, attempt.send_time - kResumeDeadline, attempt.end_time);
     };
     return !recording_.failed_starts.empty() && std::ranges::all_of(recording_.failed_starts, has_fault);
   }
@@ -152,7 +176,7 @@ class RecordingInspector {
         call_.cluster.CountWritableNodes(end) < kRequiredCopyCount)
       return 1;
     std::set<NodeId> corrupted_nodes;
-    for (const NodeEventRecord& event : call_.history.node_events) {
+    for (const NodeEventRecord& event : call_.cluster.GetEvents()) {
       if (call_.plan.events[event.event_index].definition.action == EventAction::kCorruptDisk)
         corrupted_nodes.insert(event.node_ids.begin(), event.node_ids.end());
     }
@@ -230,7 +254,7 @@ class RecordingInspector {
       return event.apply_time <= *time + kMaxFrameInterval && *time - kResumeDeadline <= end_time;
     };
     const bool was_drained =
-        std::ranges::any_of(call_.history.node_events, [&](const NodeEventRecord& event) {
+        std::ranges::any_of(call_.cluster.GetEvents(), [&](const NodeEventRecord& event) {
           return CanCauseHandover(call_.plan.events[event.event_index].definition.action) &&
                  is_concurrent(event) &&
                  (event.node_ids.empty() || std::ranges::count(event.node_ids, last.writer.id) > 0);

@@ -5,6 +5,7 @@
 #include <boost/json/value_from.hpp>
 
 #include "tools/checker/placement_figures.h"
+#include "tools/checker/region_checks.h"
 #include "tools/checker/simulation_figures.h"
 #include "tools/checker/usage_figures.h"
 
@@ -75,6 +76,7 @@ void AddResourceFigures(const RunAnalysis& analysis, json::object& figures) {
       divide_by_cores(resources.received_packets_per_second, other_cores);
   figures["memory"].emplace_object()["max_node_mib"] = ToJson(resources.max_node_mib);
   figures["backbone_mbps"] = ToJson(resources.backbone_mbps);
+  figures["region_link_mbps"] = ToJson(resources.region_link_mbps);
 }
 
 // A node's counters restart from zero with its process.
@@ -220,6 +222,7 @@ json::object CreateReportFigures(const RunHistory& history, const RunAnalysis& a
   figures["stale_writes"] = CountStaleWrites(history);
   AddResourceFigures(analysis, figures);
   AddUsageFigures(history, figures);
+  AddRegionFigures(history, findings, figures);
 
   json::object checked;
   json::object violations;

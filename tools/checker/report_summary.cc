@@ -26,6 +26,8 @@ constexpr auto kSummaryKeys = std::to_array<std::string_view>({"served_share",
                                                                "resume_ms",
                                                                "resume_ms_by_kind",
                                                                "full_resume_ms",
+                                                               "cell_resume_ms",
+                                                               "partition_resume_ms",
                                                                "freeze_ms",
                                                                "false_failovers",
                                                                "keyframe_requests",
@@ -40,17 +42,22 @@ constexpr auto kSummaryKeys = std::to_array<std::string_view>({"served_share",
                                                                "etcd_usage",
                                                                "growth",
                                                                "backbone_mbps",
+                                                               "local_edge_share",
+                                                               "region_link_mbps",
+                                                               "region_copies_max",
                                                                "media_sampled_share",
                                                                "media_sample",
                                                                "without_media",
                                                                "node_load",
                                                                "etcd_load",
+                                                               "etcd_max_busy_share_by_cell",
+                                                               "directory_load",
                                                                "checked",
                                                                "violations"});
 
 // Cases up to these durations are normal, and are not listed. Indexed like kLatencyKeys.
 constexpr std::array<TimeDelta, kLatencyKeys.size()> kUnlistedLatencies = {
-    10ms, 100ms, 750ms, kStartupAllowance, 0ms, kFreezeThreshold};
+    10ms, 100ms, 750ms, kStartupAllowance, 0ms, kFreezeThreshold, 0ms, 0ms};
 
 std::string FormatValue(const json::value& value) {
   if (value.is_null()) return "-";
@@ -64,6 +71,11 @@ std::string FormatValue(const json::value& value) {
                                  field.value().is_object() ? "{" + text + "}" : text));
   }
   return fmt::format("{}", fmt::join(fields, " "));
+}
+
+bool HasCases(const json::value& figure) {
+  const json::object* fields = figure.if_object();
+  return fields == nullptr || (!fields->empty() && !(fields->contains("count") && fields->at("count") == 0));
 }
 
 std::string FormatFindings(const RunFindings& findings, size_t case_count) {
@@ -90,6 +102,7 @@ std::string FormatFindings(const RunFindings& findings, size_t case_count) {
   add_cases("Missing audio", findings.worst_audio);
   add_cases("Frozen tiles", findings.most_frozen_tiles);
   add_cases("Recording gaps", findings.longest_gaps);
+  add_cases("Copies that entered a region", findings.most_region_copies, 1);
   add_cases("False failovers", findings.first_false_failovers);
   for (const auto& [key, promise] : kPromiseKeys) {
     const PromiseFindings& facts = findings.*promise;
@@ -109,7 +122,7 @@ std::string FormatSummary(const json::object& figures, const RunFindings& findin
                   format_figure("mode"), format_figure("seed"), format_figure("nodes"),
                   format_figure("calls"), format_figure("participants"));
   for (const std::string_view key : kSummaryKeys) {
-    if (figures.contains(key) && !figures.at(key).is_null() && figures.at(key) != json::object())
+    if (figures.contains(key) && !figures.at(key).is_null() && HasCases(figures.at(key)))
       text += fmt::format("  {:<29}{}\n", key, format_figure(key));
   }
   text += FormatFindings(findings, case_count);

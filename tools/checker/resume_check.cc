@@ -174,7 +174,7 @@ TimeDelta GetRedialDuration(const CallRecord& call, ClientIndex client_index, Ru
   for (const ConnectionRecord& attempt : call.history.clients[client_index].connections) {
     if (!attempt.joined_time && attempt.end_time && *attempt.end_time > deadline - kResumeDeadline &&
         attempt.attempt_time < deadline + duration &&
-        call.cluster.CanStopNode(attempt.node_id, attempt.attempt_time, attempt.attempt_time))
+        call.cluster.GetDeployment().CanStopNode(attempt.node_id, attempt.attempt_time, attempt.attempt_time))
       duration += *attempt.end_time - std::max(attempt.attempt_time, deadline - kResumeDeadline);
   }
   return duration;
@@ -220,6 +220,8 @@ void CheckInterruption(const ViewerRecord& viewer, const DemandedSubscription& s
                fault_time, deadline);
   };
   findings.resume.CheckFact(end_time <= deadline || is_excused(), fault_time, describe);
+  if (cluster.FindLatestTransition(fault_time)->action == EventAction::kKillCell)
+    return findings.cell_resume_latency.AddSample(end_time - fault_time, fault_time, describe);
   findings.full_resume_latency.AddSample(end_time - fault_time);
 
   const std::optional<RunTime> substitute_time = FindSubstituteResumeTime(
@@ -237,7 +239,7 @@ void CheckInterruption(const ViewerRecord& viewer, const DemandedSubscription& s
 }  // namespace
 
 void CheckResume(const ViewerRecord& viewer, RunFindings& findings) {
-  if (viewer.call.history.node_events.empty()) return;
+  if (viewer.call.cluster.GetEvents().empty()) return;
   for (const DemandedSubscription& subscription : viewer.subscriptions) {
     // One fault can interrupt a subscription twice, for example at its edge and then at its encoder.
     std::map<RunTime, FrameGap> last_gaps;

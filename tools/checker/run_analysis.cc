@@ -9,6 +9,7 @@
 #include "tools/checker/load_refusals.h"
 #include "tools/checker/measurements.h"
 #include "tools/checker/promise_checks.h"
+#include "tools/checker/region_checks.h"
 #include "tools/checker/sampled_calls.h"
 
 namespace ronde::tools {
@@ -24,6 +25,7 @@ void AnalyzeViewer(const ViewerRecord& viewer, RunFindings& findings) {
   CheckBudget(viewer, findings.budget);
   CheckSharedEncode(viewer, findings.shared_encode);
   CheckChecksums(viewer, findings.checksum);
+  CheckRegionFaults(viewer, findings);
   MeasureServedSeconds(viewer, findings);
   MeasureDelays(viewer, findings);
   MeasureStartupLatencies(viewer, findings);
@@ -37,6 +39,7 @@ void AnalyzeCall(const CallRecord& call, const RecordingHistory* recording, RunF
   CheckBudget(call, findings.budget);
   CheckLiveness(call, recording, findings.liveness);
   CheckModeration(call, recording, findings.moderation);
+  CheckHomeOfMedia(call, recording, findings);
   MeasureFrozenTiles(call, findings);
   MeasureRefusedDemand(call, findings);
   if (call.call.is_recorded) CheckRecording(call, recording, findings);
@@ -48,12 +51,14 @@ void AnalyzeCall(const CallRecord& call, const RecordingHistory* recording, RunF
   }
 }
 
-void AnalyzeCallLogs(const RunHistory& history, const ClusterTimeline& cluster, RunFindings& findings) {
+void AnalyzeCallLogs(const RunHistory& history, const ClusterTimeline& deployment,
+                     const CallScopeIndex& scopes, RunFindings& findings) {
   const Workload& workload = history.plan.workload;
   for (const auto& [call_id, log] : CreateCallLogs(history, findings)) {
     if (spdlog::should_log(spdlog::level::debug)) {
       for (const std::string& line : FormatCallLog(log)) spdlog::debug("call_log call={} {}", call_id, line);
     }
+    const ClusterTimeline cluster(deployment, scopes.CreateScopeOfAllNodes(call_id));
     CheckAdmissions(log, cluster, findings);
     if (workload.webhook_receiver) CheckWebhooks(log, cluster, workload.duration, findings.webhooks);
     if (log.script == nullptr) continue;
@@ -72,8 +77,9 @@ uint64_t RunAnalysis::CountViolations() const {
 
 RunAnalysis AnalyzeRun(const RunHistory& history) {
   const RunPlan& plan = history.plan;
-  const LinkTimeline links(plan);
+  LinkTimeline links(plan);
   const ClusterTimeline cluster(history);
+  const CallScopeIndex scopes(history, cluster.GetLayout());
   RunAnalysis analysis{.run_errors = history.run_errors};
   RunFindings& findings = analysis.findings;
   findings.served_by_group.resize(plan.workload.groups.size());
@@ -90,9 +96,12 @@ RunAnalysis AnalyzeRun(const RunHistory& history) {
     recordings.at(recording.call_index) = &recording;
   for (const SampledCall& call : ListSampledCalls(history)) {
     AddSampledCall(call, findings, [&] {
-      AnalyzeCall(
-          CallRecord(history, links, cluster, call.late_part ? *call.late_part : plan.calls[call.call_index]),
-          recordings[call.call_index], findings);
+      const PlannedCall& planned_call = call.late_part ? *call.late_part : plan.calls[call.call_index];
+      const ClusterTimeline call_cluster(cluster, scopes.CreateScope(planned_call));
+      AddRouteFaults(plan, planned_call, call_cluster, links);
+      const CallRecord record(history, links, call_cluster, planned_call);
+      AnalyzeCall(record, recordings[call.call_index], findings);
+      CountRegionCopies(record, findings);
     });
   }
   for (const ClientHistory& client : history.clients) {
@@ -104,8 +113,11 @@ RunAnalysis AnalyzeRun(const RunHistory& history) {
   CheckSharedEncode(history, findings.shared_encode);
   CheckLiveness(history, findings.liveness);
   if (!plan.workload.scripts.empty() || plan.workload.webhook_receiver)
-    AnalyzeCallLogs(history, cluster, findings);
-  CountFalseFailovers(history, cluster, findings);
+    AnalyzeCallLogs(history, cluster, scopes, findings);
+  CountFalseFailovers(history, findings);
+  CheckHomes(history, cluster, scopes, findings);
+  CheckIsolationWithoutMedia(history, cluster, scopes, findings.isolation);
+  CountRegionCopies(history, cluster, findings);
 
   analysis.population = MeasurePopulation(history, findings);
   analysis.slots = MeasureSlots(plan, links, cluster, findings);

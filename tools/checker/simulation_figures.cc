@@ -4,6 +4,7 @@
 #include <set>
 
 #include "tools/checker/sampled_calls.h"
+#include "tools/workload/deployment_layout.h"
 
 namespace ronde::tools {
 namespace {
@@ -92,6 +93,30 @@ void AddTimelineLoads(const RunHistory& history, json::array& timeline) {
   }
 }
 
+void AddMetadataFigures(const RunHistory& history, json::object& figures) {
+  const Workload& workload = history.plan.workload;
+  const DeploymentLayout layout(workload.cluster);
+  const auto summarize_cells = [&](int first_index, int end_index) {
+    std::vector<MetadataLoadRecord> loads;
+    std::ranges::copy_if(history.simulation.metadata_loads, std::back_inserter(loads),
+                         [&](const MetadataLoadRecord& load) {
+                           return first_index <= load.cell_index && load.cell_index < end_index;
+                         });
+    return SummarizeLoads(workload, loads, kMetadataFigures);
+  };
+  figures["etcd_load"] = summarize_cells(0, layout.CountCells());
+  if (layout.CountCells() == 1) return;
+  json::object loads_by_cell;
+  json::object busy_shares;
+  for (int index = 0; index < layout.CountCells(); ++index) {
+    const json::value& load = loads_by_cell[layout.GetCell(index).name] = summarize_cells(index, index + 1);
+    busy_shares[layout.GetCell(index).name] = load.at("busy_share").at("max");
+  }
+  figures["etcd_load_by_cell"] = std::move(loads_by_cell);
+  figures["etcd_max_busy_share_by_cell"] = std::move(busy_shares);
+  figures["directory_load"] = summarize_cells(layout.CountCells(), layout.CountCells() + 1);
+}
+
 json::object DescribeSample(const RunHistory& history, const RunFindings& findings) {
   const std::vector<SampledCall> calls = ListSampledCalls(history);
   return {{"calls", calls.size()},
@@ -110,7 +135,7 @@ void AddSimulationFigures(const RunHistory& history, const RunFindings& findings
     figures["media_sample"] = DescribeSample(history, findings);
   if (simulation.node_loads.empty()) return;
   figures["node_load"] = SummarizeLoads(history.plan.workload, simulation.node_loads, kNodeFigures);
-  figures["etcd_load"] = SummarizeLoads(history.plan.workload, simulation.metadata_loads, kMetadataFigures);
+  AddMetadataFigures(history, figures);
   AddTimelineLoads(history, figures.at("timeline").as_array());
 }
 

@@ -53,8 +53,10 @@ void CheckSingleWriter(const ViewerRecord& viewer, PromiseFindings& findings) {
     if (frame.was_retransmitted) continue;
     const RunTime superseded_time = FindSupersededTime(viewer.call, stream);
     // A copy that a slow node delivers late was still written before the successor's first frame.
+    const RenditionFrame& first = viewer.call.GetRenditionFrame(stream, frame.frame_number);
+    // Another region gets it after the one-way delay, or after one more round trip if it is lost.
     const RunTime first_exit_time =
-        viewer.call.GetRenditionFrame(stream, frame.frame_number).record->exit_time;
+        first.record->exit_time - 3 * viewer.call.GetRegionDelay(first.viewer_index, stream.writer.id);
     check_fact(first_exit_time - kRelayAllowance <= superseded_time, [&] {
       return fmt::format("left the cluster {:.0f} ms after a later epoch",
                          ToMilliseconds(first_exit_time - superseded_time));

@@ -13,6 +13,13 @@ inline constexpr TimeDelta kStartupAllowance = 2s;
 // Media captured this shortly before a subscription ends may still be on a link, so it is not demanded.
 inline constexpr TimeDelta kInFlightAllowance = 500ms;
 inline constexpr TimeDelta kResumeDeadline = 3s;
+inline constexpr TimeDelta kCellResumeDeadline = 10s;
+// The directory's members are far apart, so they take this long to elect a leader.
+inline constexpr TimeDelta kDirectoryElectionAllowance = 4s;
+// Between two samples of a node.
+inline constexpr TimeDelta kMinSampleInterval = 500ms;
+// Later than any run, and small enough to add to.
+inline constexpr TimeDelta kNeverTime = TimeDelta::max() / 2;
 inline constexpr TimeDelta kLinkRecoveryAllowance = 5s;
 // A request is served or answered within this time, a failover included.
 inline constexpr TimeDelta kAnswerDeadline = kStartupAllowance + kResumeDeadline;

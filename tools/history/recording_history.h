@@ -103,9 +103,13 @@ struct RecordingHistory {
   std::vector<FailedAttemptRecord> failed_starts;
   // Absent in a history of a release before 0.3.0, and unless everything was read.
   std::optional<TrackHistory> speech;
+  // Each distinct list of replicas that a listing showed, with the time of the first such listing.
+  std::map<std::vector<int>, RunTime> replica_sets;
+  std::optional<RunTime> not_found_time;  // When a listing was first answered with status 404.
 
   RONDE_SERIALIZE(call_index, recording_id, start_request_time, stop_request_time, error, polled_segments,
-                  segments, gaps, start_response_time, stopped_time, newest_tile_times, failed_starts, speech)
+                  segments, gaps, start_response_time, stopped_time, newest_tile_times, failed_starts, speech,
+                  replica_sets, not_found_time)
 };
 
 }  // namespace ronde::tools

@@ -8,6 +8,7 @@
 #include "tools/history/client_history.h"
 #include "tools/history/generator_share.h"
 #include "tools/history/recording_history.h"
+#include "tools/history/region_history.h"
 #include "tools/history/script_history.h"
 #include "tools/history/simulation_history.h"
 #include "tools/history/usage_history.h"
@@ -63,10 +64,11 @@ struct NodeSampleRecord {
   uint64_t stale_append_count = 0;  // Segments that the store rejected for their epoch.
   // In a large cluster most nodes only count the live nodes, and `live_nodes` is empty.
   uint32_t unlisted_live_node_count = 0;
+  std::vector<InboundStreamRecord> inbound_streams;  // Only after the warm-up.
 
   RONDE_SERIALIZE(time, node, has_lease, live_nodes, slots_total, slots_used, encoder_cpu_time,
                   backbone_bytes_sent, renditions, stale_frame_count, stale_append_count,
-                  unlisted_live_node_count)
+                  unlisted_live_node_count, inbound_streams)
 };
 
 // The operating system's view of the cluster's processes.
@@ -108,10 +110,12 @@ struct RunHistory {
   UsageHistory usage;
   SimulationHistory simulation;
   GeneratorShare share;
+  RegionHistory regions;  // Empty with one cell.
 
   // `clients`, `usage` and `share` are stored separately; see history_file.cc.
   RONDE_SERIALIZE(plan, mode, recordings, node_events, node_samples, resource_samples,
-                  is_load_generator_saturated, unix_start_time, run_errors, moderations, scripts, webhooks)
+                  is_load_generator_saturated, unix_start_time, run_errors, moderations, scripts, webhooks,
+                  regions)
 };
 
 }  // namespace ronde::tools

@@ -34,7 +34,7 @@ struct NodeLoadRecord {
                   media_thread_time, encoder_time, sent_bytes, received_bytes)
 };
 
-// etcd in the second that ends at `time`.
+// One etcd cluster in the second that ends at `time`.
 struct MetadataLoadRecord {
   RunTime time{};
   uint64_t read_count = 0;   // Transactions without writes.
@@ -42,8 +42,9 @@ struct MetadataLoadRecord {
   uint64_t watch_event_count = 0;
   TimeDelta busy_time{};  // That the transactions which arrived need. Above 1 s, a queue builds up.
   uint64_t key_count = 0;
+  int cell_index = 0;  // The number of cells stands for the directory.
 
-  RONDE_SERIALIZE(time, read_count, write_count, watch_event_count, busy_time, key_count)
+  RONDE_SERIALIZE(time, read_count, write_count, watch_event_count, busy_time, key_count, cell_index)
 };
 
 struct SimulationHistory {

@@ -37,6 +37,7 @@ void MergePart(RunHistory& part, RunHistory& history) {
   AppendMoved(part.node_samples, history.node_samples);
   AppendMoved(part.usage.node_samples, history.usage.node_samples);
   AppendMoved(part.usage.metadata_samples, history.usage.metadata_samples);
+  AppendMoved(part.regions.call_controls, history.regions.call_controls);
   AppendMoved(part.run_errors, history.run_errors);
   history.is_load_generator_saturated |= part.is_load_generator_saturated;
 }

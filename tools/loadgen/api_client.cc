@@ -9,19 +9,29 @@ constexpr TimeDelta kRetryDelay = 100ms;
 
 }  // namespace
 
-size_t ApiClient::SelectNode() {
+size_t ApiClient::SelectNode(std::optional<int> region_index) {
   const auto& statuses = sampler_.GetStatuses();
+  const auto is_healthy = [&](size_t index) { return statuses[index] && statuses[index]->sample.has_lease; };
+  if (region_index && sampler_.GetLayout().CountRegions() > 1) {
+    const DeploymentLayout::IndexRange nodes = sampler_.GetLayout().GetRegionNodes(*region_index);
+    const size_t offset = scheduler_.GenerateRandom() % nodes.size();
+    for (size_t count = 0; count < nodes.size(); ++count) {
+      const int index = nodes[static_cast<int>((offset + count) % nodes.size())];
+      if (is_healthy(index)) return index;
+    }
+  }
   size_t node_index = scheduler_.GenerateRandom() % statuses.size();
   for (size_t count = 0; count < statuses.size(); ++count) {
-    if (statuses[node_index] && statuses[node_index]->sample.has_lease) break;
+    if (is_healthy(node_index)) break;
     node_index = (node_index + 1) % statuses.size();
   }
   return node_index;
 }
 
 void ApiClient::SendAttempt(HttpRequest request, TimeDelta timeout,
-                            std::function<void(size_t node_index, Result<HttpResponse> response)> callback) {
-  const size_t node_index = SelectNode();
+                            std::function<void(size_t node_index, Result<HttpResponse> response)> callback,
+                            std::optional<int> region_index) {
+  const size_t node_index = SelectNode(region_index);
   request.authorization = "Bearer " + endpoints_.keys.api_key;
   network_.SendHttpRequest(endpoints_.http_addresses[node_index], std::move(request), timeout,
                            guard_.Bind(std::bind_front(std::move(callback), node_index)));
@@ -42,9 +52,10 @@ void ApiClient::SendRequest(const Request& request, const Callback& callback) {
         const std::string cause = response
                                       ? fmt::format("status={} body={:?}", response->status, response->body)
                                       : response.GetError().message;
-        callback(
-            Error{ErrorCode::kUnavailable, fmt::format("{} {}: {}", request.method, request.target, cause)});
-      });
+        callback(Error{response && response->status == 404 ? ErrorCode::kNotFound : ErrorCode::kUnavailable,
+                       fmt::format("{} {}: {}", request.method, request.target, cause)});
+      },
+      request.region_index);
 }
 
 }  // namespace ronde::tools

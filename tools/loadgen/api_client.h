@@ -19,6 +19,7 @@ class ApiClient {
     TimeDelta attempt_timeout{};
     Timestamp deadline;  // A failed attempt is repeated until this time.
     std::function<void(size_t node_index, Timestamp send_time)> on_failed_attempt;  // May be null.
+    std::optional<int> region_index;  // The nodes to use while one of them is healthy. Absent: all.
   };
   // Receives the body of a response with status 200, or the error of the last attempt.
   using Callback = std::function<void(const Result<std::string>& body)>;
@@ -31,10 +32,11 @@ class ApiClient {
   void SendRequest(const Request& request, const Callback& callback);
   // Sends `request` once, with the API key.
   void SendAttempt(HttpRequest request, TimeDelta timeout,
-                   std::function<void(size_t node_index, Result<HttpResponse> response)> callback);
+                   std::function<void(size_t node_index, Result<HttpResponse> response)> callback,
+                   std::optional<int> region_index = std::nullopt);
 
  private:
-  size_t SelectNode();
+  size_t SelectNode(std::optional<int> region_index);
 
   Scheduler& scheduler_;
   ClientNetwork& network_;

@@ -1,5 +1,7 @@
 #include "tools/loadgen/node_sampler.h"
 
+#include <fmt/format.h>
+
 #include <utility>
 
 #include "tools/signalling_client/json_fields.h"
@@ -10,7 +12,7 @@ namespace {
 constexpr TimeDelta kRequestTimeout = 1s;
 
 // Only these list the live nodes, or the samples of one round would grow with the square of the node count.
-constexpr size_t kMaxListingNodeCount = 32;
+constexpr int kMaxListingNodeCount = 32;
 
 TimeDelta GetSampleInterval(size_t node_count) { return node_count <= 32 ? 500ms : 1000ms; }
 
@@ -40,6 +42,12 @@ NodeSampleRecord ReadSample(const boost::json::value& object) {
   for (const auto& rendition : GetArray(object, "renditions")) {
     sample.renditions.push_back({GetString(rendition, "call_id"), GetString(rendition, "key"),
                                  Epoch{GetInteger<uint64_t>(rendition, "epoch")}});
+  }
+  if (!object.as_object().contains("inbound_streams")) return sample;
+  for (const auto& parent : GetArray(object, "inbound_streams")) {
+    const NodeId parent_id{GetInteger<uint32_t>(parent, "node_id")};
+    for (const auto& stream_id : GetArray(parent, "stream_ids"))
+      sample.inbound_streams.push_back({stream_id.to_number<uint64_t>(), parent_id});
   }
   return sample;
 }
@@ -80,6 +88,8 @@ NodeSampler::NodeSampler(Scheduler& scheduler, ClientNetwork& network, const Run
       endpoints_(endpoints),
       history_(history),
       statuses_(endpoints.http_addresses.size()),
+      layout_(history.plan.workload.cluster),
+      open_controls_(statuses_.size()),
       has_pending_request_(statuses_.size()),
       timer_(scheduler, [this] { SendRequests(); }) {
   SendRequests();
@@ -92,18 +102,41 @@ void NodeSampler::SendRequests() {
     has_pending_request_[node_index] = true;
     network_.SendHttpRequest(
         endpoints_.http_addresses[node_index],
-        {"GET", node_index < kMaxListingNodeCount ? "/v1/node" : "/v1/node?omit_live_nodes=true",
-         "Bearer " + endpoints_.keys.api_key, ""},
+        {"GET", CreateTarget(static_cast<int>(node_index)), "Bearer " + endpoints_.keys.api_key, ""},
         kRequestTimeout, guard_.Bind([this, node_index](const Result<HttpResponse>& response) {
           HandleResponse(node_index, response);
         }));
   }
 }
 
+std::string NodeSampler::CreateTarget(int node_index) const {
+  if (layout_.CountCells() == 1)
+    return node_index < kMaxListingNodeCount ? "/v1/node" : "/v1/node?omit_live_nodes=true";
+  const int index_in_cell =
+      node_index - layout_.GetCell(layout_.GetCellOfNode(node_index)).node_indexes.front();
+  return fmt::format("/v1/node?omit_live_nodes={}&list_inbound_streams={}",
+                     index_in_cell * layout_.CountCells() >= kMaxListingNodeCount,
+                     clock_.GetNow() >= history_.plan.workload.warmup);
+}
+
+void NodeSampler::RecordControlledCalls(size_t node_index, const SampledNodeStatus& status) {
+  std::vector<CallControlRecord>& records = history_.regions.call_controls;
+  std::unordered_map<CallId, size_t>& open_controls = open_controls_[node_index];
+  const RunTime time = status.sample.time;
+  for (const CallId& call_id : status.controlled_calls) {
+    if (!status.sample.has_lease) break;
+    const auto [control, is_new] = open_controls.try_emplace(call_id, records.size());
+    if (is_new) records.push_back({call_id, status.sample.node.id, time});
+    records[control->second].last_time = time;
+  }
+  std::erase_if(open_controls,
+                [&](const auto& control) { return records[control.second].last_time != time; });
+}
+
 void NodeSampler::HandleResponse(size_t node_index, const Result<HttpResponse>& response) {
   has_pending_request_[node_index] = false;
   statuses_[node_index].reset();
-  if (!response || response->status != 200) return;
+  if (!response || response->status != 200) return open_controls_[node_index].clear();
   Result<SampledNodeStatus> status = ParseNodeStatus(response->body);
   if (!status) {
     if (!std::exchange(has_reported_error_, true)) {
@@ -115,6 +148,7 @@ void NodeSampler::HandleResponse(size_t node_index, const Result<HttpResponse>& 
   // The round that starts at the end of the run closes its last second.
   if (status->sample.time < history_.plan.workload.duration + 500ms) {
     history_.node_samples.push_back(status->sample);
+    if (layout_.CountCells() > 1) RecordControlledCalls(node_index, *status);
     if (status->process) {
       history_.usage.node_samples.push_back({status->sample.time, status->sample.node.id, *status->process,
                                              static_cast<uint32_t>(status->participant_count),

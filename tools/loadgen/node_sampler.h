@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <unordered_map>
 #include <vector>
 
 #include "base/io/client_network.h"
@@ -8,6 +9,7 @@
 #include "base/lifetime.h"
 #include "tools/loadgen/cluster_driver.h"
 #include "tools/loadgen/run_clock.h"
+#include "tools/workload/deployment_layout.h"
 
 namespace ronde::tools {
 
@@ -37,9 +39,12 @@ class NodeSampler {
 
   // Indexed by node. Absent if the node's latest request failed.
   const std::vector<std::optional<SampledNodeStatus>>& GetStatuses() const { return statuses_; }
+  const DeploymentLayout& GetLayout() const { return layout_; }
 
  private:
   void SendRequests();
+  std::string CreateTarget(int node_index) const;
+  void RecordControlledCalls(size_t node_index, const SampledNodeStatus& status);
   void HandleResponse(size_t node_index, const Result<HttpResponse>& response);
 
   ClientNetwork& network_;
@@ -47,6 +52,9 @@ class NodeSampler {
   const ClusterEndpoints& endpoints_;
   RunHistory& history_;
   std::vector<std::optional<SampledNodeStatus>> statuses_;
+  const DeploymentLayout layout_;
+  // By node: the calls that it controlled in its latest sample, as indexes of `RegionHistory::call_controls`.
+  std::vector<std::unordered_map<CallId, size_t>> open_controls_;
   std::vector<bool> has_pending_request_;
   bool has_reported_error_ = false;
   Timer timer_;

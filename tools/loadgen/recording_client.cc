@@ -102,7 +102,8 @@ void RecordingClient::StartRecording() {
        [this](size_t node_index, Timestamp send_time) {
          const RunTime now = clock_.GetNow();
          history_.failed_starts.push_back({NodeId(node_index), now - (scheduler_.GetNow() - send_time), now});
-       }},
+       },
+       plan_.GetFirstRegion(call_)},
       [this, end_time](const json::value& summary) {
         history_.recording_id = GetString(summary, "recording_id");
         if (has_media_) poll_timer_.StartPeriodic(kPollInterval);
@@ -117,6 +118,8 @@ void RecordingClient::StartPolling() {
 
 void RecordingClient::PollListing() {
   api_client_.SendRequest({"GET", GetPath(), "", kPollInterval}, [this](const Result<std::string>& body) {
+    if (!body && body.GetError().code == ErrorCode::kNotFound && !history_.not_found_time)
+      history_.not_found_time = clock_.GetNow();
     // A poll may fail during a fault. The final listing reports a response that cannot be parsed.
     (void)ReadResponse(body, std::bind_front(&RecordingClient::AddPolledListing, this));
   });
@@ -127,6 +130,8 @@ void RecordingClient::AddPolledListing(const json::value& listing) {
   if (GetString(listing, "state") == "stopped" && !history_.stopped_time)
     history_.stopped_time = clock_.GetNow();
   replica_indexes_ = json::value_to<std::vector<int>>(listing.at("replicas"));
+  if (plan_.workload.cluster.CountCells() > 1)
+    history_.replica_sets.try_emplace(replica_indexes_, clock_.GetNow());
   for (const json::value& entry : GetArray(listing, "segments")) {
     const auto [segment, is_new] = polled_segments_.insert(ReadListedSegment(entry));
     if (is_new) history_.polled_segments.push_back(*segment);

@@ -2,6 +2,7 @@
 
 #include "tools/loadgen/client_conditions.h"
 #include "tools/loadgen/client_protocol.h"
+#include "tools/loadgen/dial_order.h"
 
 namespace ronde::tools {
 
@@ -95,15 +96,12 @@ void SyntheticClient::StartConnecting(size_t parallel_count) {
 
 void SyntheticClient::DialRoomCall(std::optional<NodeId> node_id) {
   room_call_.reset();
-  // As with DNS SRV records (RFC 3263, section 4.3), a room starts at a random address and then takes the
-  // next.
   const std::vector<SocketAddress>& nodes = environment_.endpoints.sip_addresses;
-  if (node_id) {
-    dialled_node_index_ = ToInteger(*node_id);
-  } else {
-    dialled_node_index_ =
-        (dialled_node_index_ ? *dialled_node_index_ + 1 : scheduler_.GenerateRandom()) % nodes.size();
-  }
+  dialled_node_index_ =
+      node_id ? static_cast<int>(*node_id)
+              : SelectDialledNode(DeploymentLayout(environment_.plan.workload.cluster),
+                                  planned_client_.region_index, dialled_node_index_, history_.connections,
+                                  [this] { return scheduler_.GenerateRandom(); });
   room_call_ = std::make_unique<RoomCall>(
       RoomCall::Room{environment_, planned_client_, history_, link_, media_,
                      *CreateSipCredentials(CreateJoinClaims(environment_, client_index_),

@@ -69,7 +69,7 @@ class SyntheticClient {
   std::unique_ptr<ClientSession> session_;
   std::unique_ptr<ClientSession> joining_session_;
   std::unique_ptr<RoomCall> room_call_;  // A room has this instead of the connector and the sessions.
-  std::optional<size_t> dialled_node_index_;
+  std::optional<int> dialled_node_index_;
   Timer event_timer_;
   Timer keyframe_request_timer_;
   Timer retry_timer_;

@@ -194,6 +194,7 @@ simulation::LinkConditions ClusterConditions::GetRoute(const Position& source,
   link.jitter += region_link.jitter;
   link.loss_probability = 1 - (1 - link.loss_probability) * (1 - region_link.loss_probability);
   link.is_blocked |= region_link.is_blocked;
+  link.is_metered = true;
   return link;
 }
 

@@ -78,8 +78,15 @@ std::set<uint32_t> FaultSampler::ListTouchedCalls(const std::vector<NodeId>& nod
     for (const HostedRendition& rendition : node->GetRenditionHost().ListRenditions())
       add_call(rendition.call_id);
   }
-  for (const MetadataEntry& entry : host_.GetWorld().GetMetadataService().ReadRange(
-           {.key = std::string(kRecordingPrefix), .is_prefix = true})) {
+  std::set<int> cell_indexes;
+  for (const NodeId node_id : node_ids) cell_indexes.insert(cluster_.GetLayout().GetCellOfNode(node_id));
+  std::vector<MetadataEntry> entries;
+  for (const int cell_index : cell_indexes) {
+    std::ranges::move(cluster_.GetMetadataService(cell_index)
+                          .ReadRange({.key = std::string(kRecordingPrefix), .is_prefix = true}),
+                      std::back_inserter(entries));
+  }
+  for (const MetadataEntry& entry : entries) {
     if (entry.key.starts_with(std::string(kRecordingPrefix).append(kStoredCallPrefix))) continue;
     const StoredRecording recording = *DecodeEntry(entry);
     for (const Ledger& ledger : recording.record.ledgers) {

@@ -10,8 +10,13 @@ LoadModel::LoadModel(simulation::SimulatedWorld& world, SimulatedCluster& cluste
       cluster_(cluster),
       sample_(sample),
       history_(history),
-      meters_(history.plan.workload.cluster.node_count),
-      metadata_load_(world.GetMetadataService().GetLoad()) {
+      meters_(history.plan.workload.cluster.node_count) {
+  for (int index = 0; index <= cluster.GetLayout().CountCells(); ++index) {
+    simulation::SimulatedMetadataService* service = index < cluster.GetLayout().CountCells()
+                                                        ? &cluster.GetMetadataService(index)
+                                                        : cluster.FindDirectoryService();
+    if (service != nullptr) metadata_meters_.emplace_back(service, service->GetLoad());
+  }
   for (int index = 0; index < std::ssize(meters_); ++index) MeasureNode(index, 0s);
   ScheduleSecond(1s);
 }
@@ -64,13 +69,15 @@ void LoadModel::MeasureNode(int node_index, RunTime end_time) {
 }
 
 void LoadModel::RecordSecond(RunTime end_time) {
-  const simulation::SimulatedMetadataService& service = world_.GetMetadataService();
-  const simulation::SimulatedMetadataService::Load load = service.GetLoad();
-  const simulation::SimulatedMetadataService::Load previous = std::exchange(metadata_load_, load);
-  history_.simulation.metadata_loads.push_back(
-      {end_time, load.read_count - previous.read_count, load.write_count - previous.write_count,
-       load.watch_event_count - previous.watch_event_count,
-       std::chrono::floor<TimeDelta>(load.busy_time - previous.busy_time), service.GetKeyCount()});
+  for (int index = 0; index < std::ssize(metadata_meters_); ++index) {
+    auto& [service, previous] = metadata_meters_[index];
+    const simulation::SimulatedMetadataService::Load& load = service->GetLoad();
+    history_.simulation.metadata_loads.push_back(
+        {end_time, load.read_count - previous.read_count, load.write_count - previous.write_count,
+         load.watch_event_count - previous.watch_event_count,
+         std::chrono::floor<TimeDelta>(load.busy_time - previous.busy_time), service->GetKeyCount(), index});
+    previous = load;
+  }
   ScheduleSecond(end_time + 1s);
 }
 

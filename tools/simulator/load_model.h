@@ -31,7 +31,9 @@ class LoadModel {
   const MediaSample& sample_;
   RunHistory& history_;
   std::vector<NodeMeter> meters_;
-  simulation::SimulatedMetadataService::Load metadata_load_;
+  // Of each cell, and then of the directory, with the load at the previous second.
+  std::vector<std::pair<simulation::SimulatedMetadataService*, simulation::SimulatedMetadataService::Load>>
+      metadata_meters_;
   CallbackGuard guard_;
 };
 

@@ -90,7 +90,7 @@ double GetMaxMediaBudget(const RunPlan& plan) {
   for (const auto& [second, change] : count_changes) peak_count = std::max(peak_count, count += change);
   const WorkloadCluster& cluster = plan.workload.cluster;
   const double bytes = kBytesPerPlannedClient * plan.clients.size() + kBytesPerParticipant * peak_count +
-                       kBytesPerPeerLink * cluster.node_count * cluster.node_count +
+                       kBytesPerPeerLink * cluster.node_count * cluster.node_count / cluster.CountCells() +
                        kBytesPerStoredRecording * cluster.stored_recording_count;
   return std::clamp(kMaxRunBytes - bytes, kMinMediaBudget, kDefaultMediaBudget);
 }

@@ -7,9 +7,11 @@
 #include <deque>
 
 #include "base/io/webhook_transport.h"
+#include "tools/loadgen/call_pinner.h"
 #include "tools/simulator/fault_sampler.h"
 #include "tools/simulator/hosted_clients.h"
 #include "tools/simulator/load_model.h"
+#include "tools/simulator/region_auditor.h"
 #include "tools/simulator/stored_recordings.h"
 
 namespace ronde::tools {
@@ -75,6 +77,14 @@ Registration LogWithRunTime(const RunClock& clock) {
   return Registration([previous_logger] { spdlog::set_default_logger(previous_logger); });
 }
 
+Status PinCalls(simulation::SimulatedWorld& world, SimulatedCluster& cluster, const RunHistory& history) {
+  if (cluster.GetLayout().CountCells() == 1) return kOk;
+  simulation::SimulatedHost& host = world.AddSerialHost();
+  const CallPinner pinner(host, host, cluster.GetEndpoints(), history);
+  while (!pinner.FindResult()) world.RunFor(kStepDuration);
+  return *pinner.FindResult();
+}
+
 Status RunPlanInWorld(RunHistory& history, const SimulationOptions& options,
                       const ProgressCallback& on_progress) {
   const Workload& workload = history.plan.workload;
@@ -101,6 +111,7 @@ Status RunPlanInWorld(RunHistory& history, const SimulationOptions& options,
   if (const Status status = cluster.WaitUntilReady(); !status) return status;
 
   if (const Status status = StoreRecordings(world, cluster, workload.cluster); !status) return status;
+  if (const Status status = PinCalls(world, cluster, history); !status) return status;
 
   sample.start_time = world.GetNow();
   const int region_count = cluster.GetLayout().CountRegions();
@@ -129,6 +140,7 @@ Status RunPlanInWorld(RunHistory& history, const SimulationOptions& options,
   FaultSampler fault_sampler(host, cluster, coordinator, sample, history, [&](ClientIndex index) {
     clients[history.plan.clients[index].region_index * host_count + index % host_count].StartMedia(index);
   });
+  const RegionAuditor region_auditor(host, clock, cluster, history);
   std::optional<LoadModel> load_model;
   if (is_sharded) load_model.emplace(world, cluster, sample, history);
   while (!coordinator.IsFinished()) world.RunFor(kStepDuration);

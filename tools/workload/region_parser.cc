@@ -112,6 +112,9 @@ void ReadRegions(TomlReader& root, WorkloadCluster& cluster) {
 
 void ReadGroupRegions(TomlReader& table, const WorkloadCluster& cluster, CallGroup& group) {
   if (table.HasKey("home_region")) group.home_region = ReadRegion(table, "home_region", cluster);
+  group.has_regional_ids = table.ReadBoolean("regional_ids", false);
+  if (group.has_regional_ids && !table.HasKey("home_region"))
+    table.ReportError("regional_ids", "needs home_region");
   if (!table.HasKey("regions")) return;
   if (cluster.regions.empty()) return table.ReportError("regions", "the workload has no `[[regions]]`");
   TomlReader shares = table.ReadTable("regions");

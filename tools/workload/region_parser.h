@@ -11,7 +11,7 @@ inline constexpr int kMaxNodeCount = 10'000;
 
 // Reads `regions` and `region_links`, if the file has them, and sets the node count to their sum.
 void ReadRegions(TomlReader& root, WorkloadCluster& cluster);
-// Reads `regions` and `home_region` of a call group.
+// Reads `regions`, `home_region` and `regional_ids` of a call group.
 void ReadGroupRegions(TomlReader& table, const WorkloadCluster& cluster, CallGroup& group);
 // Reads `region` and `cell`, or `between`, as the event's action allows.
 void ReadEventScope(TomlReader& table, const WorkloadCluster& cluster, WorkloadEvent& event);

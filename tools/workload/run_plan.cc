@@ -150,8 +150,12 @@ void AppendSpeakerTurns(PlanRandom& random, RunPlan& plan) {
 }
 
 CallId CreateCallId(const Workload& workload, size_t group_index, int call_number) {
-  CallId call_id = fmt::format("{}-{}", workload.groups[group_index].name, call_number);
-  return ValidateCallId(call_id) ? call_id : fmt::format("group.{}.{}", group_index, call_number);
+  const CallGroup& group = workload.groups[group_index];
+  const std::string prefix =
+      group.has_regional_ids ? fmt::format("region-{}.", workload.cluster.regions[*group.home_region].name)
+                             : "";
+  CallId call_id = fmt::format("{}{}-{}", prefix, group.name, call_number);
+  return ValidateCallId(call_id) ? call_id : fmt::format("{}group.{}.{}", prefix, group_index, call_number);
 }
 
 Status AppendCalls(uint32_t group_index, size_t& speaker_turn_count, RunPlan& plan) {

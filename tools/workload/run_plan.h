@@ -80,6 +80,10 @@ struct RunPlan {
   std::vector<PlannedEvent> events;  // By time, then in file order.
 
   const CallGroup& GetGroup(const PlannedCall& call) const { return workload.groups[call.group_index]; }
+  // The region of the call's first member, where its application server is too.
+  int GetFirstRegion(const PlannedCall& call) const {
+    return call.client_indexes.empty() ? 0 : clients[call.client_indexes.front()].region_index;
+  }
   // The subject of the client's join token.
   std::string GetIdentity(ClientIndex client_index) const;
 

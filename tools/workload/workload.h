@@ -120,11 +120,13 @@ struct CallGroup {
   std::optional<TimeDelta> slide_interval;
   std::vector<double> region_shares;  // Of the members, by region. Empty: all are in the first region.
   std::optional<int> home_region;     // The region to which the calls are pinned.
+  bool has_regional_ids = false;  // Each ID names `home_region`, so its call starts without the directory.
 
   RONDE_SERIALIZE(name, call_count, members, min_size, max_size, size_exponent, mix, senders, camera_share,
                   screen_share, recorded_share, view, mean_speaker_turn, start, join_spread, length,
                   churn_per_minute, encoder_node, screen_layer_count, stops_recordings, repeated_group_index,
-                  has_room_nack, has_room_transport_feedback, slide_interval, region_shares, home_region)
+                  has_room_nack, has_room_transport_feedback, slide_interval, region_shares, home_region,
+                  has_regional_ids)
 };
 
 enum class EventAction : uint8_t {

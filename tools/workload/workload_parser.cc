@@ -78,6 +78,8 @@ WorkloadCluster ReadCluster(TomlReader table, WorkloadCluster cluster) {
       ReadEnum<WorkloadPlacement>(table, "placement", kWorkloadPlacementNames, ToInteger(cluster.placement));
   cluster.stored_recording_count =
       table.ReadInteger("stored_recordings", 0, 1'000'000, cluster.stored_recording_count);
+  if (cluster.stored_recording_count > 0 && cluster.CountCells() > 1)
+    table.ReportError("stored_recordings", "needs a single cell");
   cluster.has_explicit_encoder_slots |= table.HasKey("encoder_slots");
   if (table.HasKey("node_cores")) cluster.node_core_count = table.ReadInteger("node_cores", 1, 1024);
   if (table.HasKey("node_link_mbps")) {
