@@ -65,8 +65,13 @@ The commit adds 12 ms to the median, and does not show in the tail.
   With three, the longest of 24 simulated outages was 2.7 s.
 - *An idle edge has no state.* It keeps the last one while it repeats a departure, and admitted a participant under a state that named an ended recording.
 
-## What remains
+## A resume that nothing could commit (STATE-2)
 
 A recorded meeting can resume while etcd is down, after its composite has stopped. Nothing can be committed or started then. The participants are told, and the gap
-is marked from the memory of the controller or of the edge. If all of those fail too, nothing knows of it (STATE-2). Two fixes were considered. Refusing such a resume
+is marked from the memory of the controller or of the edge. If all of those fail too, nothing knew of it. Two fixes were rejected. Refusing such a resume
 breaks the rule that a resume needs no write. Marking every takeover of a lost meeting as a gap would make the common case, a closed laptop and one crash, wrongly `incomplete`.
+
+What separates the two cases is whether the predecessor could commit. So it commits once a second, for the 125 s of a lost meeting, that nobody has resumed. A claim more than 4 s after the last
+confirmation marks the interval as `no_encoder`, and the recording stops no earlier than that claim. A plain crash is taken over sooner, and leaves no gap (`CrashOfTheControllerOfALostMeetingLeavesNoGap`).
+The cost is 120 transactions per lost meeting: by estimate 35 a second, if a tenth of 5,000 half-hour recordings ends that way. A lost meeting whose controller fails in an outage is now `incomplete` even if nobody resumed.
+An outage, a resume, a crash and a takeover that all fit into 4 s stay unmarked. A note on the controller's disk was not tried: it would be another copy with its own recovery rule.

@@ -52,4 +52,4 @@ Of seeds 1 to 300, 186 failed, where the earlier checks fail 6 of 20,000. Each r
 | 1 of 3,000 seeds | A start whose transaction had no response got its 200 after the next read, but its record was never copied to the disks. A restore lost it. | The transaction that settles an unknown outcome rewrites such records. |
 | Two regression workloads | A lost participant joined again within 10 s, but after a new one. Only the first join after the loss could continue the meeting, so nothing more was recorded. | Any join of an earlier identity in that time continues it. |
 | 1 of 4,000 seeds | A controller crashed with a join unacknowledged, and its successor refused the join. The transport then repeated it to the restarted node, which committed it. | A join names the incarnation that may accept it. |
-| 1 of 6,500 seeds | A leave waited for a failover, and a resume with a higher generation overtook it. | Open (CALL-1). The controller ignores the leave of an older connection. |
+| 1 of 6,500 seeds | A leave waited for a failover, and a resume with a higher generation overtook it. | The controller ignored the leave of an older connection (CALL-1). It now does so only for a room, whose node also infers a leave from errors that a takeover causes. |

@@ -60,9 +60,31 @@ were missing, each under a marker.
 **Open.** Speech in the first 0.5 s before a recording's first frame is saved but not played. A speaker whose delay lasts over 5 s, or from the first packet, plays late until
 a pause. A step of the cluster clock [shifts later tracks](issues_beyond_the_fault_model.md).
 
-## Open: an edge without a ledger (TRACK-1)
+## An edge without a ledger (TRACK-1)
 
 Only a track ledger can carry a marker, and an edge opens its ledger at its first packet. A model tester let a participant first speak during an outage of etcd, and then killed
 or stopped its node: 6 s that the others had heard were missing, and the health was `ok`. A pause of 2 s at the recording's start does the same.
-Opening the ledger when a microphone is declared would narrow the window, but not for a resume onto a new edge. The whole kind needs the controller: when it drops a revoked edge
-with a microphone, and the record has no ledger of that incarnation, it appends an empty recovered one. Neither was built.
+Two of 6,500 random seeds showed it too.
+
+| Option | Verdict |
+|---|---|
+| Open the ledger when a microphone is declared | It narrows the window, but not for a resume or an unmute during an outage. |
+| The controller marks each revoked edge that had a microphone and has no ledger | A microphone that never sent makes a false gap, and the start of the gap is unknown. With the default placement, the controller is the failed edge. |
+| Commit each session's edge | A write per resume of a recorded call, and still nothing during an outage |
+| The edge reports its uncommitted ledger (chosen) | The gap starts at the first packet. It costs two reports per ledger, and no write without a failure. |
+
+`SpeechCoverage` appends an empty recovered ledger in four cases. Each is skipped if the record has a ledger of that edge which covers the time.
+
+| The controller knows | The gap starts |
+|---|---|
+| The revoked edge reported an uncommitted ledger. | At its first packet |
+| The revoked edge was silent for over 3 s, as when no controller can run. | At its last report |
+| A predecessor's state lists a microphone on the revoked edge. | With the meeting |
+| No edge hands a state over, and a session is unaccounted for. The edge is unknown. | With the meeting |
+
+The last three can mark speech that never was; the API says "may be missing". They need an edge that had no packet in the whole recording.
+
+**Wrong guess.** The age of the state that a surviving edge hands over does not bound the last report of another edge: the gap began 151 ms late. It now starts 0.5 s earlier.
+
+**Limits, by reading.** An edge that is cut off, receives its first speech, and crashes before its lease ends leaves under 3 s unmarked. If all edges and the controller fail in one outage, and only some had
+a ledger, the marker starts where those end.

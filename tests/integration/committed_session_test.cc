@@ -154,6 +154,40 @@ TEST_F(CommittedSessionTest, LeaveDuringAnOutageIsReportedAfterIt) {
                                             "participant.left alice left", "call.ended empty"));
 }
 
+TEST_F(CommittedSessionTest, ResumeThatOvertakesItsLeaveDoesNotContinueTheSession) {
+  Join("probe", 0);
+  const int controller_index = FindController();
+  const int edge_index = (controller_index + 1) % kNodeCount;
+  const int standby_index = (controller_index + 2) % kNodeCount;
+  ScriptedParticipant& alice = Join("alice", edge_index);
+  // The edge reads the leave after the resume.
+  cluster_.SetNodePaused(edge_index, true);
+  alice.SendMessage(R"({"type": "leave"})");
+  alice.Connect(standby_index);
+  ASSERT_TRUE(world_.RunUntil([&] { return alice.IsInCall(); }, 200ms));
+  cluster_.SetNodePaused(edge_index, false);
+  ASSERT_TRUE(world_.RunUntil([&] { return !alice.is_open; }, 3s));
+  EXPECT_EQ(alice.FindLastMessage("error").at("code"), "conflict");
+  EXPECT_THAT(DescribeEvents(), ::testing::Contains("participant.left alice left"));
+}
+
+TEST_F(CommittedSessionTest, DrainWaitsForAnUncommittedLeave) {
+  Join("probe", 0);
+  const int controller_index = api_node_index_ = FindController();
+  const int edge_index = (controller_index + 1) % kNodeCount;
+  ScriptedParticipant& alice = Join("alice", edge_index);
+  SendRequest({"POST", fmt::format("/v1/nodes/{}/drain", edge_index),
+               "Bearer " + cluster_.GetEndpoints().keys.api_key});
+  world_.RunFor(200ms);
+  store_.SetAvailable(false);
+  alice.SendMessage(R"({"type": "leave"})");
+  world_.RunFor(8s);
+  cluster_.KillNode(controller_index);
+  store_.SetAvailable(true);
+  world_.RunFor(30s);
+  EXPECT_THAT(DescribeEvents(), ::testing::Contains("participant.left alice left"));
+}
+
 TEST_F(CommittedSessionTest, SessionEndsAfterTheLossOfAllNodesWithTheirDisks) {
   Join("alice", 0);
   world_.RunFor(2s);

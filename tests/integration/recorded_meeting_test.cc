@@ -293,7 +293,8 @@ TEST_F(LostMeetingTest, MetadataOutageDoesNotExtendIt) {
   EXPECT_FALSE(IsNewcomerRecorded(edge_index_));
   const Result<StoredRecording> stored =
       DecodeEntry(GetMetadata().ReadRange({std::string(kRecordingPrefix), true}).at(0));
-  EXPECT_LE(stored->record.ledgers.back().last_activity_time.value(), client_host_.GetWallTime() - 17s);
+  EXPECT_LE(stored->record.FindLastCompositeLedger()->last_activity_time.value(),
+            client_host_.GetWallTime() - 17s);
 }
 
 TEST_F(LostMeetingTest, CrashOfTheWriterDoesNotExtendIt) {

@@ -1,7 +1,6 @@
 // What a recording saves and reports while etcd or its controller is down.
 
 #include "base/auth/tokens.h"
-#include "testing/known_issue.h"
 #include "tests/integration/api_test_support.h"
 
 namespace ronde::tools {
@@ -205,22 +204,95 @@ TEST_F(ContinuedMeetingTest, GapOutlastsCrashOfAllNodes) {
   SetMetadataAvailable(true);
   for (int index = 0; index < kNodeCount; ++index) ASSERT_TRUE(cluster_.RestartNode(index, EventDisk::kKept));
   world_.RunFor(140s);
-  ExpectKnownIssue("STATE-2", RequestJson("GET", path_).at("health") == "incomplete");
+  const json::value recording = RequestJson("GET", path_);
+  EXPECT_EQ(recording.at("health"), "incomplete");
+  ASSERT_EQ(recording.at("gaps").as_array().size(), 1) << recording;
+  EXPECT_GE(WallTime(TimeDelta(recording.at_pointer("/gaps/0/end_us").as_int64())), leave_time_);
 }
 
-TEST_F(RecordingOutageTest, MarksSpeechOfAnEdgeThatFailsBeforeItsLedgerIsCommitted) {
-  ScriptedParticipant& speaker = JoinWithoutCamera(/*has_microphone=*/true);
-  world_.RunFor(3s);
-  world_.GetMetadataService().SetAvailable(false);
-  for (int count = 0; count < 200; ++count) {
-    speaker.SendAudioPacket();
-    world_.RunFor(20ms);
-  }
-  api_node_index_ = controller_index_;
-  cluster_.KillNode(edge_index_);
-  world_.GetMetadataService().SetAvailable(true);
+TEST_F(RecordingOutageTest, CrashOfTheControllerOfALostMeetingLeavesNoGap) {
+  ScriptedParticipant& alice = Join("alice", edge_index_);
+  world_.RunFor(5s);
+  alice.CloseConnection();
   world_.RunFor(30s);
-  ExpectKnownIssue("TRACK-1", !RequestJson("GET", path_).at("speech_gaps").as_array().empty());
+  cluster_.KillNode(controller_index_);
+  world_.RunFor(140s);
+  const json::value recording = RequestJson("GET", path_);
+  EXPECT_EQ(recording.at("stop_reason"), "participants_lost");
+  EXPECT_EQ(recording.at("gaps"), json::array());
+}
+
+// A participant first speaks while etcd is down, so its edge has no track ledger.
+class UncommittedTrackTest : public RecordingOutageTest {
+ protected:
+  void SpeakWithoutEtcd(ScriptedParticipant& speaker) {
+    SetMetadataAvailable(false);
+    start_time_ = client_host_.GetWallTime();
+    for (int count = 0; count < 200; ++count) {
+      speaker.SendAudioPacket();
+      world_.RunFor(20ms);
+    }
+    end_time_ = client_host_.GetWallTime();
+    api_node_index_ = encoder_index_;
+  }
+
+  // Returns the time by which the gap precedes the speech.
+  TimeDelta ExpectSpeechGap() {
+    SetMetadataAvailable(true);
+    world_.RunFor(30s);
+    const json::value recording = RequestJson("GET", path_);
+    EXPECT_EQ(recording.at("health"), "incomplete");
+    EXPECT_EQ(recording.at("speech_gaps").as_array().size(), 1) << recording;
+    const json::value& gap = recording.at("speech_gaps").at(0);
+    const TimeDelta lead = start_time_.time_since_epoch() - TimeDelta(gap.at("start_us").as_int64());
+    EXPECT_GT(lead, -20ms);
+    EXPECT_GE(WallTime(TimeDelta(gap.at("end_us").as_int64())), end_time_);
+    return lead;
+  }
+
+  WallTime start_time_;
+  WallTime end_time_;
+};
+
+TEST_F(UncommittedTrackTest, MarksSpeechOfAFailedEdge) {
+  SpeakWithoutEtcd(JoinWithoutCamera(/*has_microphone=*/true));
+  cluster_.KillNode(edge_index_);
+  EXPECT_LT(ExpectSpeechGap(), 20ms);
+}
+
+TEST_F(UncommittedTrackTest, MarksSpeechOfAParticipantWhoLeftBeforeTheFailure) {
+  ScriptedParticipant& speaker = JoinWithoutCamera(/*has_microphone=*/true);
+  SpeakWithoutEtcd(speaker);
+  speaker.SendMessage(R"({"type": "leave"})");
+  world_.RunFor(12s);
+  cluster_.KillNode(edge_index_);
+  EXPECT_LT(ExpectSpeechGap(), 20ms);
+}
+
+TEST_F(UncommittedTrackTest, MarksSpeechIfTheControllerFailsToo) {
+  SpeakWithoutEtcd(JoinWithoutCamera(/*has_microphone=*/true));
+  cluster_.KillNode(edge_index_);
+  cluster_.KillNode(controller_index_);
+  ExpectSpeechGap();
+}
+
+TEST_F(UncommittedTrackTest, MarksSpeechThatBeganWithoutAController) {
+  ScriptedParticipant& speaker = JoinWithoutCamera(/*has_microphone=*/false);
+  Join("listener", encoder_index_);
+  SetMetadataAvailable(false);
+  cluster_.KillNode(controller_index_);
+  speaker.SendMessage(R"({"type": "source", "kind": "microphone", "enabled": true})");
+  SpeakWithoutEtcd(speaker);
+  cluster_.KillNode(edge_index_);
+  EXPECT_LT(ExpectSpeechGap(), 1600ms);
+}
+
+TEST_F(UncommittedTrackTest, CrashOfAnEdgeWithoutSpeechLeavesNoGap) {
+  JoinWithoutCamera(/*has_microphone=*/true);
+  api_node_index_ = encoder_index_;
+  cluster_.KillNode(edge_index_);
+  world_.RunFor(30s);
+  EXPECT_EQ(RequestJson("GET", path_).at("speech_gaps"), json::array());
 }
 
 }  // namespace

@@ -133,10 +133,11 @@ EdgeReportResponse CallController::ApplyReport(NodeIdentity edge_node, EdgeRepor
     edge.composite_viewers = std::move(report.composite_viewers);
     edge.has_pending_handover = !report.pending_handovers.empty();
     confirmations_.CheckEdges();
+    coordinator_.GetSpeechCoverage().HandleReport(edge_node, report);
     ApplyConnections(edge_node, report, response);
     has_resumed_participant_ |= std::ranges::any_of(
         report.participants, [](const Participant& participant) { return participant.IsResumed(); });
-    if (report.previous_state) AdoptState(*report.previous_state);
+    if (report.previous_state) AdoptState(*report.previous_state, report.acknowledgement_age);
     // An edge admits joins itself until it learns that its connections were refused.
     if (!edge.HasConnections()) edge.expiry_time = now;
     if (context_.membership.IsRevoked(edge_node)) HandleNodeRevoked(edge_node);
@@ -187,7 +188,7 @@ void CallController::ApplyConnections(NodeIdentity edge_node, EdgeReport& report
   }
 }
 
-void CallController::AdoptState(const CallState& state) {
+void CallController::AdoptState(const CallState& state, TimeDelta age) {
   const bool is_own_state = state.controller == state_.controller &&
                             state.version >= static_cast<uint64_t>(creation_time_.time_since_epoch().count());
   if (is_own_state || !IsInRecoveryPeriod()) return;
@@ -219,6 +220,7 @@ void CallController::AdoptState(const CallState& state) {
   renditions_.AddCompositeRungs(state.composite_rungs);
   is_composite_recorded_ |= state.recording_id.has_value();
   coordinator_.AdoptRecording(state);
+  coordinator_.GetSpeechCoverage().AdoptState(state, age);
   for (const Participant* participant : state.ListParticipants()) {
     if (IsEvicted(*participant)) roster_.RemoveParticipant(participant->id, context_.scheduler.GetNow());
   }

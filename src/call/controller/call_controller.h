@@ -80,7 +80,7 @@ class CallController {
   std::vector<NodeId> ListOutdatedEdges(Epoch settings_version) const;
   void AddTimelineEvent(TimelineEvent event) const;
   void AddTimelineEvent(TimelineEventType type, NodeId node_id, std::string detail);
-  void AdoptState(const CallState& state);
+  void AdoptState(const CallState& state, TimeDelta age);
   void ScheduleUpdate();
   void UpdateState();
   RenditionDemand ComputeDemand(const CallState& state) const;

@@ -48,6 +48,7 @@ void CallCoordinator::HandleRecord(const CallChanges* changes) {
   presence_.HandleRecord(record, changes);
   meeting_.HandleRecord(record);
   monitor_.HandleRecord(record);
+  speech_coverage_.HandleRecord(record);
   if (changes == nullptr) dialogs_.RunMaintenance(record);
   if (changes != nullptr) {
     for (const CallEvent& event : changes->events) {
@@ -265,13 +266,15 @@ bool CallCoordinator::RunMaintenance() {
   presence_.RunMaintenance(*record);
   dialogs_.RunMaintenance(*record);
   meeting_.RunMaintenance(*record);
+  const bool has_pending_marker = speech_coverage_.RunMaintenance(*record);
   const bool has_due_work = !ListDueCommands(*record).empty() || store_.HasExpired();
   if (has_due_work) store_.ScheduleCommit();
   // The sweep finds a head that expires later.
   const bool expires_soon = record->head.sequence != 0 && record->GetSessions().empty() &&
                             !record->settings.expiry_time &&
                             record->head.expiry_time <= context_.scheduler.GetWallTime() + kHeadRetention;
-  return is_needed || has_due_work || expires_soon || !store_.IsSettled() || record->head.IsActive();
+  return is_needed || has_due_work || has_pending_marker || expires_soon || !store_.IsSettled() ||
+         record->head.IsActive();
 }
 
 void CallCoordinator::FailRequests(const Error& error) {

@@ -6,6 +6,7 @@
 #include "call/controller/dialog_supervisor.h"
 #include "call/controller/recorded_meeting.h"
 #include "call/controller/recording_monitor.h"
+#include "call/controller/speech_coverage.h"
 #include "call/state/call_store.h"
 
 namespace ronde {
@@ -45,6 +46,7 @@ class CallCoordinator {
   RecordingMonitor& GetRecordingMonitor() { return monitor_; }
   const RecordingMonitor& GetRecordingMonitor() const { return monitor_; }
 
+  SpeechCoverage& GetSpeechCoverage() { return speech_coverage_; }
   DialogSupervisor& GetDialogs() { return dialogs_; }
 
   void HandleJoin(const JoinCallRequest& request, const Callback<JoinOutcome>& callback);
@@ -86,6 +88,7 @@ class CallCoordinator {
   PresenceTracker presence_{context_};
   RecordedMeeting meeting_;
   RecordingMonitor monitor_;
+  SpeechCoverage speech_coverage_{context_, presence_, recording_service_.GetCatalog()};
   CallStore store_;
   DialogSupervisor dialogs_{context_, call_id_, store_};
   uint64_t checked_sequence_ = 0;

@@ -71,7 +71,12 @@ bool PresenceTracker::HandleConnection(const CallRecord& record, const Participa
 std::optional<LeaveCall> PresenceTracker::HandleDeparture(const CallRecord* record,
                                                           const Departure& departure) {
   const auto entry = entries_.find(departure.participant_id);
-  if (entry != entries_.end() && entry->second.generation > departure.generation) return std::nullopt;
+  const SessionRecord* session = record != nullptr ? record->FindSession(departure.participant_id) : nullptr;
+  // A client's own leave ends its session on any connection. A node also infers a room's leave from errors.
+  const bool is_inferred =
+      departure.type != Departure::Type::kLeave || (session != nullptr && session->dialog);
+  if (is_inferred && entry != entries_.end() && entry->second.generation > departure.generation)
+    return std::nullopt;
   if (departure.type == Departure::Type::kLoss) {
     const Timestamp time = context_.scheduler.GetNow() - departure.age;
     if (record == nullptr || entry != entries_.end())

@@ -29,8 +29,8 @@ class PresenceTracker {
   // connection, and alive.
   bool HandleConnection(const CallRecord& record, const Participant& participant,
                         std::optional<TimeDelta> loss_age);
-  // Returns the leave, unless it is a loss, or the connection was superseded and no longer speaks for its
-  // participant. `record` is null until it is read.
+  // Returns the leave, unless it is a loss, or of a room that has a later connection.
+  // `record` is null until it is read.
   std::optional<LeaveCall> HandleDeparture(const CallRecord* record, const Departure& departure);
   // Call a few times per second.
   void RunMaintenance(const CallRecord& record);

@@ -202,8 +202,12 @@ void RecordedMeeting::ListTimeouts(const CallRecord& record, std::vector<CallCom
   if (!absence) return;
   if (!recording->absence) return commands.push_back({MarkAbsence{*absence}});
   if (context_.scheduler.GetNow() < GetDeadlines(*recording, *absence).stop_time ||
-      (absence->reason == StopReason::kParticipantsLost && !presence_.HasListenedFor(kParticipantTimeout)))
+      (recording->AwaitsResume() && !presence_.HasListenedFor(kParticipantTimeout))) {
+    const TimeDelta age = context_.scheduler.GetWallTime() - recording->confirmation_time;
+    if (recording->AwaitsResume() && std::chrono::abs(age) >= kAbsenceConfirmationInterval)
+      commands.push_back({ConfirmAbsence()});
     return;
+  }
   // The meeting may have gone on without a writer until the takeover, which only the predecessor knew.
   if (takeover_ && recording->has_media && absence->reason == StopReason::kParticipantsLost)
     commands.push_back({ReportMissingEncoder{takeover_->time - kMaxClockError, takeover_->time}});

@@ -26,6 +26,7 @@ CallAudio::CallAudio(const EdgeContext& context, CallId call_id, Callbacks callb
     listener_selectors_.emplace_back(slot_count);
   ApplyState({});
   if (context.create_speech_sink) speech_sink_ = context.create_speech_sink();
+  if (speech_sink_) speech_sink_->ObserveTrackStatus(callbacks_.on_track_changed);
 }
 
 void CallAudio::ApplyState(const CallState& state) {

@@ -24,6 +24,8 @@ class CallAudio {
     std::function<void(ParticipantId)> claim_speaker;
     // A participant on any node has begun to speak, and may be the active speaker in about 250 ms.
     std::function<void(ParticipantId)> on_speech_onset;
+    // The result of `GetTrackStatus` has changed.
+    std::function<void()> on_track_changed;
   };
 
   CallAudio(const EdgeContext& context, CallId call_id, Callbacks callbacks);
@@ -38,6 +40,9 @@ class CallAudio {
   // Call for an admitted microphone's packet that the edge discards.
   void MarkDroppedPacket(const Frame& packet) {
     if (speech_sink_) speech_sink_->MarkDroppedPacket(packet);
+  }
+  std::optional<TrackStatus> GetTrackStatus() const {
+    return speech_sink_ ? speech_sink_->GetTrackStatus() : std::nullopt;
   }
   // The listener gets the other participants' audio on its audio receive slots until it is unregistered.
   // With a single slot it gets a mix, in the codec of the slot's first format.

@@ -36,12 +36,13 @@ EdgeCall::EdgeCall(const EdgeContext& context, const CallId& call_id)
            std::bind_front(&EdgeCall::HandleAcknowledgement, this),
            std::bind_front(&EdgeCall::HandleAcceptance, this),
            [this] { return pause_detector_.FindPauseStart(context_.scheduler.GetNow()).has_value(); }}),
-      audio_(context, call_id,
-             {[this](ParticipantId participant_id) {
-                context_.messenger.Send(controller_link_.GetControllerId(),
-                                        SpeakerClaim{call_id_, participant_id});
-              },
-              std::bind_front(&EdgeCall::PrefetchSpeaker, this)}),
+      audio_(
+          context, call_id,
+          {[this](ParticipantId participant_id) {
+             context_.messenger.Send(controller_link_.GetControllerId(),
+                                     SpeakerClaim{call_id_, participant_id});
+           },
+           std::bind_front(&EdgeCall::PrefetchSpeaker, this), [this] { controller_link_.ScheduleReport(); }}),
       overview_timer_(context.scheduler, [this] { BroadcastOverview(); }),
       settings_timer_(context.scheduler, [this] { ApplySettings(); }) {}
 
@@ -322,6 +323,8 @@ void EdgeCall::FillReport(EdgeReport& report) {
     }
   }
   for (const auto& [key, count] : rendition_demand_counts_) report.demanded_renditions.insert(key);
+  report.track = audio_.GetTrackStatus();
+  report.acknowledgement_age = report.send_time - std::max(acknowledgement_time_, Timestamp());
   report.needs_h264_cameras = h264_demand_count_ > 0;
   for (const auto& [key, viewers] : composite_viewers_) {
     if (!viewers.empty())

@@ -119,6 +119,7 @@ class EdgeCall {
   bool IsOrphaned() const;
   size_t CountSenders() const;
   // True once nothing is left to serve or to report.
+  bool HasUncommittedChanges() const { return !session_link_.IsIdle(); }
   bool IsIdle() const {
     return participants_.empty() && controller_link_.IsSynchronized() && session_link_.IsIdle();
   }

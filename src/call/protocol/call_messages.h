@@ -6,6 +6,7 @@
 
 #include "call/protocol/call_settings.h"
 #include "cluster/membership/message.h"
+#include "media/model/recording_sink.h"
 
 namespace ronde {
 
@@ -53,10 +54,13 @@ struct EdgeReport {
   ConnectionGenerations pending_handovers;
   // For those `participants` who are in their grace period: the time since the connection ended.
   std::map<ParticipantId, TimeDelta> loss_ages;
+  std::optional<TrackStatus> track;
+  // Since a controller last answered a report.
+  TimeDelta acknowledgement_age{};
 
   RONDE_SERIALIZE(call_id, send_time, participants, demanded_renditions, state_version, previous_state,
                   settings_version, previous_settings, needs_h264_cameras, composite_viewers,
-                  pending_handovers, loss_ages)
+                  pending_handovers, loss_ages, track, acknowledgement_age)
 };
 
 struct CallStateUpdate {

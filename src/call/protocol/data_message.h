@@ -24,7 +24,7 @@ struct DataMessage {
   std::string payload;
   // Identities. Empty for all other participants.
   std::vector<std::string> recipients;
-  // Set by the controller, except in release 0.2.0. The number increases within its node's incarnation.
+  // Set by the controller. The number increases within its node's incarnation.
   uint64_t sequencer = 0;
   uint64_t sequence_number = 0;
 

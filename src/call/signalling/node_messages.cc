@@ -121,12 +121,12 @@ std::string FormatParticipants(const ParticipantList& list) {
 std::string FormatData(const DataMessage& message) {
   const Participant sender{
       .id = message.sender_id, .identity = message.sender_identity, .name = message.sender_name};
-  json::object fields{
-      {"sender", ConvertParticipant(sender)}, {"topic", message.topic}, {"payload", message.payload}};
-  if (message.sequence_number != 0)
-    fields["sequence"] = {{"sequencer", std::to_string(message.sequencer)},
-                          {"number", message.sequence_number}};
-  return FormatMessage("data", std::move(fields));
+  const json::object sequence{{"sequencer", std::to_string(message.sequencer)},
+                              {"number", message.sequence_number}};
+  return FormatMessage("data", {{"sender", ConvertParticipant(sender)},
+                                {"topic", message.topic},
+                                {"payload", message.payload},
+                                {"sequence", sequence}});
 }
 
 std::string FormatResponse(uint32_t request_id, const Status& status) {

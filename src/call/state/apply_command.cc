@@ -19,9 +19,11 @@ Status Apply(Transition& transition, const ClaimCall& command) {
   if (is_restored) {
     StopActiveRecording(transition, StopReason::kCatalogRestored, transition.now);
     head.end_sequence = transition.TakeSequence();
-  } else if (command.has_predecessor_failed && head.meeting_number != 0) {
-    transition.AddEvent(CallEventType::kCallRecovered);
+    return kOk;
   }
+  if (command.has_predecessor_failed && head.meeting_number != 0)
+    transition.AddEvent(CallEventType::kCallRecovered);
+  if (predecessor != head.controller) MarkUnconfirmedAbsence(transition);
   return kOk;
 }
 

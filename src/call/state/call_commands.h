@@ -98,6 +98,9 @@ struct MarkAbsence {
   Absence absence;
 };
 
+// No lost participant has resumed so far.
+struct ConfirmAbsence {};
+
 // A participant of the recorded meeting is connected, or anybody if the recording waits for a meeting.
 struct ContinueRecording {};
 
@@ -124,8 +127,8 @@ struct ReportUpload {
 struct CallCommand {
   std::variant<Barrier, ClaimCall, JoinCall, ResumeSession, LeaveCall, TimeOutSession, CloseMeeting,
                CloseEndedSession, ChangeSettings, ExpireSettings, BeginRecording, EndRecording, MarkAbsence,
-               ContinueRecording, ReportMediaStart, ReportSaveFault, ReportMissingEncoder, ReportUpload,
-               UpdateDialog, ClaimDialog>
+               ConfirmAbsence, ContinueRecording, ReportMediaStart, ReportSaveFault, ReportMissingEncoder,
+               ReportUpload, UpdateDialog, ClaimDialog>
       action;
   // If it is not zero, a repeat has no effect, and gets the first result.
   uint64_t id = 0;

@@ -22,6 +22,8 @@ inline constexpr TimeDelta kEmptyMeetingTimeout = 5s;
 inline constexpr TimeDelta kRejoinTimeout = 10s;
 // A recording waits this long for a lost participant. The SDK tries to resume for 120 s.
 inline constexpr TimeDelta kResumeTimeout = 125s;
+// While it waits, its controller commits this often that nobody has resumed.
+inline constexpr TimeDelta kAbsenceConfirmationInterval = 1s;
 // A recording whose call nobody joins is stopped this long after the last start request.
 inline constexpr TimeDelta kPendingStartTimeout = 24h;
 // A head stays this long after its last change. It outlasts every delayed request and transaction, which
@@ -116,7 +118,13 @@ struct RecordingIntent {
   std::optional<SaveFault> fault;
   // The end of the last interval without an encoder that the record has.
   std::optional<WallTime> refusal_time;
+  // The last time at which a controller has committed that `absence` lasts.
+  WallTime confirmation_time;
+  // Until this time, the meeting may have continued under a controller that could commit nothing.
+  std::optional<WallTime> unconfirmed_end_time;
 
+  // Its lost participants can resume without a commit.
+  bool AwaitsResume() const { return absence && absence->reason == StopReason::kParticipantsLost; }
   bool IsBound() const { return binding_sequence != 0; }
   // Whether `session` is a participant of the recorded meeting.
   bool Includes(const SessionRecord& session) const {
@@ -125,7 +133,7 @@ struct RecordingIntent {
   }
   bool operator==(const RecordingIntent&) const = default;
   RONDE_SERIALIZE(id, request_time, sequence, binding_sequence, entry_count, has_media, last_leave, absence,
-                  exclusion, fault, refusal_time)
+                  exclusion, fault, refusal_time, confirmation_time, unconfirmed_end_time)
 };
 
 struct CommandResult {

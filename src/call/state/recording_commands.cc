@@ -11,6 +11,8 @@ using EditType = RecordingEdit::Type;
 
 // Two nodes' readings of the cluster clock differ by less.
 constexpr TimeDelta kClockTolerance = 50ms;
+// From the last confirmation of an absence to a successor's claim, unless etcd or the successor was down.
+constexpr TimeDelta kMaxUnconfirmedDuration = kAbsenceConfirmationInterval + 3s;
 
 // Requests of different nodes have no sequence number before they arrive, so only their times can show that
 // one was delayed. This can only refuse a request.
@@ -101,8 +103,19 @@ void RemoveRecordedEntry(Transition& transition, const SessionRecord& session) {
   if (has_later_sessions) BindRecording(transition, transition.TakeSequence());
 }
 
+void MarkUnconfirmedAbsence(Transition& transition) {
+  std::optional<RecordingIntent>& recording = transition.head.recording;
+  if (!recording || !recording->AwaitsResume()) return;
+  const WallTime start_time = std::exchange(recording->confirmation_time, transition.now);
+  if (transition.now - start_time <= kMaxUnconfirmedDuration) return;
+  std::ignore = Apply(transition, ReportMissingEncoder{start_time, transition.now});
+  recording->unconfirmed_end_time = transition.now;
+}
+
 void StopActiveRecording(Transition& transition, StopReason reason, WallTime time) {
   if (!transition.head.recording) return;
+  if (reason == StopReason::kParticipantsLost)
+    time = std::max(time, transition.head.recording->unconfirmed_end_time.value_or(time));
   // The rebuild of the catalog stops that record, and the call must not wait for it.
   if (reason != StopReason::kCatalogRestored)
     transition.EditRecording(EditType::kStop, time).stop_reason = reason;
@@ -151,7 +164,14 @@ Status Apply(Transition& transition, const MarkAbsence& command) {
   std::optional<RecordingIntent>& recording = transition.head.recording;
   if (!recording || !recording->IsBound() || recording->absence) return kOk;
   recording->absence = command.absence;
+  recording->confirmation_time = transition.now;
   recording->sequence = transition.TakeSequence();
+  return kOk;
+}
+
+Status Apply(Transition& transition, const ConfirmAbsence& /*command*/) {
+  std::optional<RecordingIntent>& recording = transition.head.recording;
+  if (recording && recording->AwaitsResume()) recording->confirmation_time = transition.now;
   return kOk;
 }
 

@@ -50,6 +50,7 @@ Status Apply(Transition& transition, const ExpireSettings& command);
 Status Apply(Transition& transition, const BeginRecording& command);
 Status Apply(Transition& transition, const EndRecording& command);
 Status Apply(Transition& transition, const MarkAbsence& command);
+Status Apply(Transition& transition, const ConfirmAbsence& command);
 Status Apply(Transition& transition, const ContinueRecording& command);
 Status Apply(Transition& transition, const ReportMediaStart& command);
 Status Apply(Transition& transition, const ReportSaveFault& command);
@@ -63,6 +64,8 @@ void AddRecordedLeave(Transition& transition, const SessionRecord& session, Wall
 void AddRecordedEviction(Transition& transition, const SessionRecord& session);
 // Undoes `AddRecordedEntry` for a session whose client never was in the call.
 void RemoveRecordedEntry(Transition& transition, const SessionRecord& session);
+// For a new controller. Marks a gap if a lost participant may have resumed without a commit.
+void MarkUnconfirmedAbsence(Transition& transition);
 void StopActiveRecording(Transition& transition, StopReason reason, WallTime time);
 
 }  // namespace ronde

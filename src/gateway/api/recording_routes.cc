@@ -54,10 +54,11 @@ json::object ToJson(const RecordingTimeline& timeline) {
   }
   json::array speech_gaps;
   for (const SpeechGap& gap : timeline.speech_gaps) {
-    speech_gaps.emplace_back(json::object{{"start_us", ToMicroseconds(gap.start_time)},
-                                          {"end_us", ToMicroseconds(gap.end_time)},
-                                          {"reason", GetName(gap.reason)},
-                                          {"edge_node", ToInteger(gap.edge_node)}});
+    speech_gaps.emplace_back(
+        json::object{{"start_us", ToMicroseconds(gap.start_time)},
+                     {"end_us", ToMicroseconds(gap.end_time)},
+                     {"reason", GetName(gap.reason)},
+                     {"edge_node", gap.edge_node ? json::value(ToInteger(*gap.edge_node)) : nullptr}});
   }
   json::object object = ToJson(timeline.summary);
   object["segments"] = std::move(segments);

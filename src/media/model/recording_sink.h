@@ -3,6 +3,7 @@
 #include <functional>
 #include <string>
 
+#include "base/serializable.h"
 #include "media/model/frame.h"
 
 namespace ronde {
@@ -34,6 +35,15 @@ class RecordingSink {
   virtual void SuspendWriting() = 0;
 };
 
+// The latest track ledger of an edge.
+struct TrackStatus {
+  std::string recording_id;
+  WallTime open_time;
+  bool is_committed = false;
+
+  RONDE_SERIALIZE(recording_id, open_time, is_committed)
+};
+
 // Where an edge writes the microphones of one call. Destroying the sink finishes its track ledger.
 class SpeechSink {
  public:
@@ -47,6 +57,10 @@ class SpeechSink {
   // The edge has discarded a packet: it is above a rate limit, or the edge cannot tell whether its speaker is
   // muted.
   virtual void MarkDroppedPacket(const Frame& packet) = 0;
+  // Returns nothing before the first packet of a recording.
+  virtual std::optional<TrackStatus> GetTrackStatus() const = 0;
+  // `callback` runs when the result of `GetTrackStatus` has changed.
+  virtual void ObserveTrackStatus(std::function<void()> callback) = 0;
 };
 
 }  // namespace ronde

@@ -5,6 +5,8 @@
 #include <span>
 #include <utility>
 
+#include "recording/model/timeline.h"
+
 namespace ronde {
 namespace {
 
@@ -186,6 +188,32 @@ bool RecordingRecord::MarkMissingEncoder(WallTime refusal_start_time, WallTime r
   const Ledger* last_ledger = FindLastCompositeLedger();
   if (stop_time || (last_ledger != nullptr && !last_ledger->PrecedesRefusal())) return has_changed;
   ledgers.push_back({.state = LedgerState::kNoEncoder, .open_time = refusal_start_time});
+  return true;
+}
+
+bool RecordingRecord::MarkLostSpeech(const LostSpeech& speech) {
+  // The recovery of an edge's ledger can precede the takeover of its call by this long.
+  constexpr TimeDelta kMaxRecoveryLead = 5s;
+  WallTime open_time = speech.start_time.value_or(video_start_time.value_or(start_time));
+  for (const Ledger& ledger : ledgers) {
+    if (!ledger.IsTrack() ||
+        (speech.edge_node ? ledger.writer != speech.edge_node : ledger.open_time >= speech.end_time))
+      continue;
+    if (!ledger.end_time) return false;
+    const WallTime end_time(ledger.end_time->time_since_epoch());
+    const bool is_same_failure =
+        speech.edge_node || end_time - kSpeakerResumeDuration + kMaxRecoveryLead >= speech.end_time;
+    if ((ledger.HasFailed() && is_same_failure) || ledger.open_time == speech.start_time) return false;
+    open_time = std::max(open_time, end_time);
+  }
+  if (deletion_time || open_time >= std::min(speech.end_time, stop_time.value_or(WallTime::max())))
+    return false;
+  ledgers.push_back({.epoch = kTrackEpoch,
+                     .state = LedgerState::kRecovered,
+                     .writer = speech.edge_node.value_or(NodeIdentity()),
+                     .open_time = std::max(open_time, start_time),
+                     .end_time = ToCaptureTime(speech.end_time + kSpeakerResumeDuration),
+                     .has_separate_audio = true});
   return true;
 }
 

@@ -145,6 +145,13 @@ struct UploadState {
   RONDE_SERIALIZE(attempt_count, key_prefix, uploader, copy, is_announced, bucket_urls)
 };
 
+// Speech that an edge may have received before it failed.
+struct LostSpeech {
+  std::optional<NodeIdentity> edge_node;  // Absent if it is unknown.
+  std::optional<WallTime> start_time;     // Likewise.
+  WallTime end_time;
+};
+
 // The value of a recording's metadata key.
 struct RecordingRecord {
   WallTime start_time;
@@ -202,6 +209,9 @@ struct RecordingRecord {
   // to the holes between the writers of that time, also to those that have ended. Returns true after a
   // change.
   bool MarkMissingEncoder(WallTime refusal_start_time, WallTime refusal_end_time);
+  // Appends a recovered track ledger without segments, unless a ledger of that edge has saved `speech` or
+  // marks its loss. Returns true after a change.
+  bool MarkLostSpeech(const LostSpeech& speech);
   // True if any segment is only in object storage. A restore can add others afterwards, which have replicas.
   bool HasDroppedReplicas() const;
   // True if all are.

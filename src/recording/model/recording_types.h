@@ -174,7 +174,7 @@ struct SpeechGap {
   CaptureTime start_time;
   CaptureTime end_time;
   GapReason reason = GapReason::kWriterFailed;
-  NodeId edge_node{};
+  std::optional<NodeId> edge_node;  // Absent if only a failed controller knew it.
 };
 
 // Segments and gaps are each sorted by time, and together cover one interval without overlap.

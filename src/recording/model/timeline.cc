@@ -187,7 +187,9 @@ void MarkEarlySpeech(const RecordingRecord& record, RecordingTimeline& timeline)
   const CaptureTime first_time = GetStartTime(timeline);
   CaptureTime speech_time = first_time;
   for (const Ledger& ledger : record.ledgers) {
-    if (ledger.IsTrack()) speech_time = std::min(speech_time, ToCaptureTime(ledger.open_time));
+    // A marker of lost speech has no writer's number, and must not move the start of a live playlist.
+    if (ledger.IsTrack() && ledger.writer_sequence != 0)
+      speech_time = std::min(speech_time, ToCaptureTime(ledger.open_time));
   }
   if (first_time != CaptureTime::max() && first_time - speech_time > kMaxRequestDelay)
     timeline.gaps.insert(timeline.gaps.begin(), {speech_time, first_time, GapReason::kNoVideo});

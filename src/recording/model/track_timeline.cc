@@ -9,6 +9,10 @@ CaptureTime GetWritingEndTime(const Ledger& ledger, WallTime now) {
   return ledger.end_time.value_or(ToCaptureTime(now));
 }
 
+std::optional<NodeId> FindEdgeNode(const Ledger& ledger) {
+  return ledger.writer != NodeIdentity() ? std::optional(ledger.writer.id) : std::nullopt;
+}
+
 }  // namespace
 
 void AppendTrackEntries(const Ledger& ledger, const LedgerListing& listing, WallTime now,
@@ -47,7 +51,7 @@ std::optional<SpeechGap> FindLostTail(const Ledger& ledger, std::span<const Trac
                                       WallTime now) {
   const CaptureTime open_time = ToCaptureTime(ledger.open_time);
   const TrackEntry last = entries.empty() ? TrackEntry{open_time, open_time} : entries.back();
-  SpeechGap gap{last.start_time, GetWritingEndTime(ledger, now), GapReason::kNotSaved, ledger.writer.id};
+  SpeechGap gap{last.start_time, GetWritingEndTime(ledger, now), GapReason::kNotSaved, FindEdgeNode(ledger)};
   if (!ledger.HasFailed()) {
     // A writer's last segment ends with its ledger.
     if (ledger.IsClosed() && ledger.has_dropped_frames && last.end_time < gap.end_time) return gap;
@@ -70,7 +74,7 @@ CaptureTime AddTrackLedger(const RecordingRecord& record, uint32_t number, const
       gaps.back().start_time = std::min(gaps.back().start_time, start_time);
       gaps.back().end_time = std::max(gaps.back().end_time, end_time);
     } else if (start_time < end_time) {
-      gaps.push_back({start_time, end_time, reason, ledger.writer.id});
+      gaps.push_back({start_time, end_time, reason, FindEdgeNode(ledger)});
     }
   };
   std::vector<TrackEntry> entries;

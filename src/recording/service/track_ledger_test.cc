@@ -148,7 +148,7 @@ TEST_F(TrackLedgerTest, MarksWhatTheCrashOfAnEdgeLoses) {
   EXPECT_GE(saved_time, crash_time - 550ms);
   ASSERT_EQ(timeline.speech_gaps.size(), 1);
   const SpeechGap& gap = timeline.speech_gaps[0];
-  EXPECT_EQ(std::pair(gap.reason, ToInteger(gap.edge_node)),
+  EXPECT_EQ(std::pair(gap.reason, ToInteger(gap.edge_node.value())),
             std::pair(GapReason::kWriterFailed, ToInteger(NodeId(spare))));
   EXPECT_TRUE(gap.start_time <= saved_time && gap.start_time >= saved_time - 1s);
   EXPECT_TRUE(gap.end_time >= crash_time + 3s && gap.end_time <= crash_time + 6s);

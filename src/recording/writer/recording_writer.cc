@@ -58,6 +58,7 @@ RecordingWriter::RecordingWriter(RecordingContext& context, Config config)
 Task<Status> RecordingWriter::WriteLedger() {
   Result<StoredRecording> stored = co_await OpenLedger();
   is_open_ = true;
+  if (config_.on_opened) config_.on_opened();
   if (stored) tail_sender_.AddStorageNodes(stored->record.storage_nodes);
   // Only memory holds the speech of an outage of the metadata store.
   if (ledger_id_.IsTrack() && flush_deadline_) flush_deadline_ = context_.scheduler.GetNow() + kFlushTimeout;

@@ -23,6 +23,8 @@ class RecordingWriter {
     std::optional<LedgerId> failed_ledger;
     // Of a track ledger: the time of its first packet.
     std::optional<WallTime> open_time;
+    // Runs once the ledger is committed, or the record has refused it. May be null.
+    std::function<void()> on_opened;
   };
 
   RecordingWriter(RecordingContext& context, Config config);

@@ -62,10 +62,16 @@ void TrackRecorder::StartSession() {
 }
 
 void TrackRecorder::StartWriter(CaptureTime open_time) {
-  const std::shared_ptr<RecordingWriter> writer =
-      start_writer_({.recording_id = *session_->recording_id,
-                     .epoch = kTrackEpoch,
-                     .open_time = WallTime(open_time.time_since_epoch())});
+  status_ = {*session_->recording_id, WallTime(open_time.time_since_epoch())};
+  const auto handle_opening = [this, time = status_->open_time] {
+    status_->is_committed |= status_->open_time == time;
+    on_status_changed_();
+  };
+  const std::shared_ptr<RecordingWriter> writer = start_writer_({.recording_id = status_->recording_id,
+                                                                 .epoch = kTrackEpoch,
+                                                                 .open_time = status_->open_time,
+                                                                 .on_opened = guard_.Bind(handle_opening)});
+  on_status_changed_();
   writer->SetFinishCallback([this, &writer = *writer] { CutSegment(writer, /*is_last=*/true); });
   session_->writer = writer;
   session_->cut_time = open_time;

@@ -19,6 +19,10 @@ class TrackRecorder : public SpeechSink {
   void SetRecording(const std::optional<std::string>& recording_id) override;
   void WritePacket(const std::string& identity, const FramePointer& packet, bool is_selected) override;
   void MarkDroppedPacket(const Frame& packet) override;
+  std::optional<TrackStatus> GetTrackStatus() const override { return status_; }
+  void ObserveTrackStatus(std::function<void()> callback) override {
+    on_status_changed_ = std::move(callback);
+  }
 
  private:
   // The packets for one recording, or for one that is not known yet.
@@ -49,7 +53,10 @@ class TrackRecorder : public SpeechSink {
   const WriterFactory start_writer_;
   // Null while the call is not recorded.
   std::unique_ptr<Session> session_ = std::make_unique<Session>();
+  std::optional<TrackStatus> status_;
+  std::function<void()> on_status_changed_ = [] {};
   Timer timer_;
+  CallbackGuard guard_;
 };
 
 }  // namespace ronde

@@ -21,7 +21,8 @@ NodeDrain::NodeDrain(EdgeService& edge, const RenditionHost& rendition_host,
                      RecordingService& recording_service, MetadataStore& metadata_store,
                      std::function<size_t()> move_rooms, std::function<void()> on_finishing,
                      std::function<void(bool)> on_finished)
-    : context_(edge.GetContext()),
+    : edge_(edge),
+      context_(edge.GetContext()),
       rendition_host_(rendition_host),
       recording_service_(recording_service),
       metadata_store_(metadata_store),
@@ -101,6 +102,9 @@ bool NodeDrain::IsFinished() const {
     return !node.IsDraining() && node.identity != membership.GetSelf().identity;
   });
   if (!has_other_node || now - *start_time_ >= kTimeout) return true;
+  // A leave that is lost with this process would count as a lost connection.
+  const auto has_uncommitted_changes = [](const auto& entry) { return entry.second.HasUncommittedChanges(); };
+  if (std::ranges::any_of(edge_.GetCalls(), has_uncommitted_changes)) return false;
   return GetState() != DrainState::kNone && now - *start_time_ >= kMinDuration &&
          progress_.client_count == 0 && progress_.rendition_count == 0 &&
          progress_.recording_writer_count == 0;

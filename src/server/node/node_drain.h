@@ -49,6 +49,7 @@ class NodeDrain {
   void FinishEvacuation(const Status& status);
   bool IsFinished() const;
 
+  EdgeService& edge_;
   const EdgeContext& context_;
   const RenditionHost& rendition_host_;
   RecordingService& recording_service_;

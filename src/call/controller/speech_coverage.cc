@@ -1,0 +1,111 @@
+#include "call/controller/speech_coverage.h"
+
+#include "base/io/backoff.h"
+#include "call/controller/edge_coverage.h"
+
+// See base/io/task.h for why no temporary is part of a co_await expression.
+namespace ronde {
+namespace {
+
+// Exceeds the interval between two reports and the detection of a crash. An edge that was silent for longer
+// may have received speech that it could not report.
+constexpr TimeDelta kMaxSilentDuration = 3s;
+// The state that one edge hands over can lack the last report of another.
+constexpr TimeDelta kMaxReportDelay = 500ms;
+constexpr size_t kMaxTrackCountPerEdge = 16;
+constexpr BackoffPolicy kRetryPolicy = {.initial_delay = 100ms, .max_delay = 2s};
+
+bool IsMeetingInProgress(const CallRecord& record) {
+  const std::optional<RecordingIntent>& recording = record.head.recording;
+  return recording && recording->IsBound() && !recording->absence;
+}
+
+}  // namespace
+
+SpeechCoverage::SpeechCoverage(const ControllerContext& context, const PresenceTracker& presence,
+                               RecordingCatalog& catalog)
+    : context_(context), presence_(presence), catalog_(catalog), tasks_(context.scheduler) {}
+
+void SpeechCoverage::HandleRecord(const CallRecord& record) {
+  if (!std::exchange(has_record_, true) && !has_adopted_state_ && IsMeetingInProgress(record))
+    takeover_ = {context_.scheduler.GetNow(), record.head.sequence};
+}
+
+void SpeechCoverage::HandleReport(const NodeIdentity& edge_node, const EdgeReport& report) {
+  Edge& edge = edges_[edge_node];
+  edge.has_adopted_microphone = false;
+  edge.report_time = report.participants.size() > report.loss_ages.size()
+                         ? std::optional(context_.scheduler.GetNow())
+                         : std::nullopt;
+  if (report.track && report.track->is_committed) {
+    edge.uncommitted_tracks.erase(report.track->open_time);
+  } else if (report.track && edge.uncommitted_tracks.size() < kMaxTrackCountPerEdge) {
+    edge.uncommitted_tracks[report.track->open_time] = report.track->recording_id;
+  }
+}
+
+void SpeechCoverage::AdoptState(const CallState& state, TimeDelta age) {
+  if (std::exchange(has_adopted_state_, true)) return;
+  takeover_.reset();
+  for (const NodeIdentity& node : state.edge_nodes) {
+    edges_.try_emplace(node, Edge{.report_time = context_.scheduler.GetNow() - age - kMaxReportDelay,
+                                  .has_adopted_microphone = std::ranges::count(state.audio_nodes, node) > 0});
+  }
+}
+
+bool SpeechCoverage::RunMaintenance(const CallRecord& record) {
+  if (takeover_ && context_.scheduler.GetNow() - takeover_->time >= EdgeCoverage::kFirstReportDelay)
+    MarkUnknownEdges(*std::exchange(takeover_, std::nullopt), record);
+  std::erase_if(edges_, [&](const auto& entry) {
+    const auto& [node, edge] = entry;
+    if (context_.membership.IsRevoked(node)) {
+      MarkFailedEdge(node, edge, record);
+      return true;
+    }
+    return !edge.report_time && edge.uncommitted_tracks.empty();
+  });
+  return tasks_.GetTaskCount() > 0;
+}
+
+void SpeechCoverage::MarkFailedEdge(const NodeIdentity& node, const Edge& edge, const CallRecord& record) {
+  const WallTime now = context_.scheduler.GetWallTime();
+  for (const auto& [open_time, recording_id] : edge.uncommitted_tracks)
+    tasks_.AddTask(CommitMarker(recording_id, {node, open_time, now}));
+  const std::optional<RecordingIntent>& recording = record.head.recording;
+  if (!recording || !recording->IsBound() || !edge.uncommitted_tracks.empty()) return;
+  if (edge.has_adopted_microphone) {
+    tasks_.AddTask(CommitMarker(recording->id, {node, std::nullopt, now}));
+  } else if (edge.report_time && context_.scheduler.GetNow() - *edge.report_time > kMaxSilentDuration) {
+    tasks_.AddTask(CommitMarker(recording->id, {node, presence_.ToWallTime(*edge.report_time), now}));
+  }
+}
+
+void SpeechCoverage::MarkUnknownEdges(const Takeover& takeover, const CallRecord& record) {
+  const std::optional<RecordingIntent>& recording = record.head.recording;
+  if (!recording || !recording->has_media) return;
+  // A session whose departure was reported had an edge that outlived the predecessor.
+  const bool has_failed_edge = std::ranges::any_of(record.GetSessions(), [&](const auto& entry) {
+    const PresenceTracker::Presence presence = presence_.GetPresence(entry.first);
+    return entry.second.number <= takeover.sequence && !entry.second.timeout &&
+           recording->Includes(entry.second) && (presence.is_inherited || !presence.loss_time) &&
+           !presence_.HasLeft(entry.first);
+  });
+  if (has_failed_edge)
+    tasks_.AddTask(CommitMarker(recording->id, {.end_time = presence_.ToWallTime(takeover.time)}));
+}
+
+Task<Status> SpeechCoverage::CommitMarker(RecordingId recording_id, LostSpeech speech) {
+  const RecordingCatalog::Mutation mark_speech =
+      [&](RecordingRecord& record) -> Result<RecordingCatalog::Change> {
+    return record.MarkLostSpeech(speech) ? RecordingCatalog::Change::kWrite : RecordingCatalog::Change::kNone;
+  };
+  Backoff backoff(kRetryPolicy);
+  while (true) {
+    const Result<StoredRecording> stored = co_await catalog_.UpdateRecording(recording_id, mark_speech);
+    if (stored) co_return kOk;
+    if (stored.GetError().code != ErrorCode::kUnavailable) co_return stored.GetError();
+    co_await SleepFor(context_.scheduler, backoff.TakeDelay(context_.scheduler));
+  }
+}
+
+}  // namespace ronde
