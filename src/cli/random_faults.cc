@@ -10,7 +10,6 @@
 #include <map>
 
 #include "tools/checker/run_analysis.h"
-#include "tools/simulator/random_workload.h"
 #include "tools/simulator/simulation_run.h"
 
 namespace ronde {
@@ -21,9 +20,10 @@ constexpr rlim_t kCpuLimitSeconds = 120;
 constexpr uint64_t kProgressInterval = 500;
 
 // Returns one line for each run error and for each violated promise.
-std::string FindFailures(uint64_t seed, const tools::WorkloadOverrides& overrides) {
+std::string FindFailures(uint64_t seed, tools::RandomDeployment deployment,
+                         const tools::WorkloadOverrides& overrides) {
   const Result<tools::Workload> workload =
-      tools::ParseWorkload(tools::GenerateRandomWorkload(seed), "random", overrides);
+      tools::ParseWorkload(tools::GenerateRandomWorkload(seed, deployment), "random", overrides);
   Result<tools::RunPlan> plan = workload ? tools::CreateRunPlan(*workload) : workload.GetError();
   const Result<tools::RunHistory> history = plan ? tools::RunSimulation(*std::move(plan)) : plan.GetError();
   const tools::RunAnalysis analysis =
@@ -40,10 +40,11 @@ std::string FindFailures(uint64_t seed, const tools::WorkloadOverrides& override
   return text;
 }
 
-[[noreturn]] void RunChildProcess(uint64_t seed, const tools::WorkloadOverrides& overrides) {
+[[noreturn]] void RunChildProcess(uint64_t seed, tools::RandomDeployment deployment,
+                                  const tools::WorkloadOverrides& overrides) {
   const rlimit cpu_limit{kCpuLimitSeconds, kCpuLimitSeconds + 1};
   setrlimit(RLIMIT_CPU, &cpu_limit);
-  const std::string failures = FindFailures(seed, overrides);
+  const std::string failures = FindFailures(seed, deployment, overrides);
   fmt::print("{}", failures);
   std::exit(failures.empty() ? 0 : 1);
 }
@@ -72,7 +73,8 @@ Result<SeedRange> ParseSeedRange(std::string_view text) {
   return SeedRange{static_cast<uint64_t>(first), static_cast<uint64_t>(last)};
 }
 
-Result<int> RunRandomFaults(SeedRange seeds, int job_count, const tools::WorkloadOverrides& overrides) {
+Result<int> RunRandomFaults(SeedRange seeds, int job_count, tools::RandomDeployment deployment,
+                            const tools::WorkloadOverrides& overrides) {
   const uint64_t seed_count = seeds.last - seeds.first + 1;
   std::map<pid_t, uint64_t> running_seeds;
   uint64_t next_seed = seeds.first;
@@ -82,7 +84,7 @@ Result<int> RunRandomFaults(SeedRange seeds, int job_count, const tools::Workloa
       std::fflush(stdout);
       const pid_t process_id = fork();
       if (process_id < 0) return MakeSystemError("fork");
-      if (process_id == 0) RunChildProcess(next_seed, overrides);
+      if (process_id == 0) RunChildProcess(next_seed, deployment, overrides);
       running_seeds[process_id] = next_seed;
     }
     int status = 0;
@@ -93,7 +95,8 @@ Result<int> RunRandomFaults(SeedRange seeds, int job_count, const tools::Workloa
     if (WIFSIGNALED(status)) fmt::print("seed {}: error: {}\n", seed, strsignal(WTERMSIG(status)));
     if (status != 0) {
       ++failure_count;
-      fmt::print("seed {0}: FAILED; replay with: ronde simulate --random-faults --seed {0}{1}\n", seed,
+      fmt::print("seed {0}: FAILED; replay with: ronde simulate --random-faults --seed {0}{1}{2}\n", seed,
+                 deployment == tools::RandomDeployment::kRegions ? " --regions" : "",
                  overrides.placement ? " --placement " + *overrides.placement : "");
     }
     if (finished_count % kProgressInterval == 0) {

@@ -4,6 +4,7 @@
 #include <string_view>
 
 #include "base/result.h"
+#include "tools/simulator/random_workload.h"
 #include "tools/workload/workload_parser.h"
 
 namespace ronde {
@@ -19,6 +20,7 @@ Result<SeedRange> ParseSeedRange(std::string_view text);
 
 // Simulates the random workload of each seed in a child process of its own, so that a crash or an endless
 // loop fails that seed only. Prints each failure with its replay command, and returns the exit code.
-Result<int> RunRandomFaults(SeedRange seeds, int job_count, const tools::WorkloadOverrides& overrides);
+Result<int> RunRandomFaults(SeedRange seeds, int job_count, tools::RandomDeployment deployment,
+                            const tools::WorkloadOverrides& overrides);
 
 }  // namespace ronde

@@ -25,15 +25,19 @@ struct RandomFaultArguments {
   std::optional<std::string> seed_range;
   int job_count = CountUsableCores();
   bool prints_workload = false;
+  bool has_regions = false;
 };
 
 Result<int> Simulate(const WorkloadArguments& arguments, const RandomFaultArguments& random_faults,
                      const tools::SimulationOptions& options) {
   // All simulated nodes share this process's log.
   if (std::getenv("SPDLOG_LEVEL") == nullptr) spdlog::set_level(spdlog::level::err);
+  const auto deployment =
+      random_faults.has_regions ? tools::RandomDeployment::kRegions : tools::RandomDeployment::kOneCell;
   if (random_faults.seed_range) {
     const Result<SeedRange> seeds = ParseSeedRange(*random_faults.seed_range);
-    return seeds ? RunRandomFaults(*seeds, random_faults.job_count, arguments.overrides) : seeds.GetError();
+    return seeds ? RunRandomFaults(*seeds, random_faults.job_count, deployment, arguments.overrides)
+                 : seeds.GetError();
   }
   if (!arguments.workload_path.empty()) {
     // A large run visits gigabytes in random order.
@@ -42,7 +46,7 @@ Result<int> Simulate(const WorkloadArguments& arguments, const RandomFaultArgume
   }
   if (!random_faults.is_enabled)
     return Error{ErrorCode::kInvalidArgument, "expected a workload file or --random-faults"};
-  const std::string text = tools::GenerateRandomWorkload(arguments.overrides.seed.value_or(1));
+  const std::string text = tools::GenerateRandomWorkload(arguments.overrides.seed.value_or(1), deployment);
   if (!random_faults.prints_workload) return RunWorkload(text, arguments, tools::RunSimulation);
   fmt::print("{}", text);
   return 0;
@@ -59,6 +63,9 @@ void AddSimulateCommand(CLI::App& app) {
                                .add_flag("--random-faults", random_faults->is_enabled,
                                          "Draw the workload and its faults from the seed")
                                ->excludes("workload", "--load", "--scale");
+  simulate
+      .add_flag("--regions", random_faults->has_regions, "Draw several cells and regions, and their faults")
+      ->needs(is_random);
   CLI::Option* seeds = simulate
                            .add_option("--seeds", random_faults->seed_range,
                                        "Run the seeds A..B in parallel, and print only failures")

@@ -98,7 +98,7 @@ Status PrepareNodeLimits(const BenchOptions& options, WorkloadCluster& cluster,
   cluster_options.enable_overload_control = options.enable_overload_control;
   for (int index = 0; cluster.node_link_rate && index < cluster.node_count; ++index)
     cluster_options.settings_by_node.push_back(FormatRtpPortSettings(index));
-  return cluster.node_link_rate ? EnterPrivateNetwork() : kOk;
+  return cluster.node_link_rate ? EnterPrivateNetwork("cluster.node_link_mbps") : kOk;
 }
 
 // Marks the IDs of the calls without media for the nodes. With a `run_id`, the run joins no call that the

@@ -23,7 +23,9 @@ constexpr TimeDelta kLinkQueueDuration = 50ms;
 // give all the rest to one of them.
 constexpr TimeDelta kRunSlice = 5ms;
 
-Status RunBatch(const std::string& program, std::string_view commands) {
+}  // namespace
+
+Status RunNetworkCommands(const std::string& program, std::string_view commands) {
   const TemporaryDirectory directory;
   if (Status status = WriteWholeFile(directory.GetPath() / "commands", commands); !status) return status;
   ChildProcess process({program, "-batch", directory.GetPath() / "commands"}, directory.GetPath() / program);
@@ -33,10 +35,8 @@ Status RunBatch(const std::string& program, std::string_view commands) {
   const std::string output = process.ReadLogTail();
   if (output.empty()) return kOk;
   return Error{ErrorCode::kUnavailable,
-               fmt::format("cluster.node_link_mbps: {} failed: {}", program, output)};
+               fmt::format("{} failed to set up the network namespace: {}", program, output)};
 }
-
-}  // namespace
 
 Registration SaveAffinityMask() {
   cpu_set_t mask;
@@ -65,13 +65,14 @@ Result<std::vector<std::string>> ReserveNodeCores(int node_count, int cores_per_
   return core_lists;
 }
 
-Status EnterPrivateNetwork() {
+Status EnterPrivateNetwork(std::string_view workload_key) {
   if (unshare(CLONE_NEWNET) != 0) {
     return Error{ErrorCode::kPermissionDenied,
-                 "cluster.node_link_mbps needs a network namespace: run the command as root, or under "
-                 "`unshare --map-root-user`"};
+                 fmt::format("{} needs a network namespace: run the command as root, or under "
+                             "`unshare --map-root-user`",
+                             workload_key)};
   }
-  return RunBatch("ip", "link set lo up\n");
+  return RunNetworkCommands("ip", "link set lo up\n");
 }
 
 std::string FormatRtpPortSettings(int node_index) {
@@ -105,7 +106,7 @@ Status LimitNodeLinks(const ClusterLayout& layout, DataRate rate) {
     }
     add_filter(kFirstRtpPort + index * kRtpPortsPerNode, 0x10000 - kRtpPortsPerNode);
   }
-  return RunBatch("tc", commands);
+  return RunNetworkCommands("tc", commands);
 }
 
 // The descriptor keeps the signals from a later process with the same ID.

@@ -17,7 +17,9 @@ Registration SaveAffinityMask();
 Result<std::vector<std::string>> ReserveNodeCores(int node_count, int cores_per_node);
 
 // Moves this thread, and what it starts, to a network of its own, which needs CAP_SYS_ADMIN.
-Status EnterPrivateNetwork();
+Status EnterPrivateNetwork(std::string_view workload_key);
+// Runs `ip` or `tc` with one command per line.
+Status RunNetworkCommands(const std::string& program, std::string_view commands);
 // Returns the settings that give the node RTP ports of its own, by which `LimitNodeLinks` knows its rooms.
 std::string FormatRtpPortSettings(int node_index);
 // In a private network, gives each node a link of `rate` with a queue of 50 ms. It needs tc(8).

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "testing/simulated_io/random_source.h"
+#include "tools/simulator/random_regions.h"
 #include "tools/simulator/random_script.h"
 #include "tools/workload/workload.h"
 
@@ -16,6 +17,11 @@ namespace {
 constexpr int kLastFaultTime = 9000;
 constexpr int kMaxFaultDuration = 7000;
 constexpr int kMaxScriptOnlyFaultDuration = 26'000;
+// Long enough for a fence, and for the return of a cell that has lost its calls.
+constexpr int kMaxDeploymentFaultDuration = 15'000;
+// The time that a cell's calls have to move, and that the directory has for an election.
+constexpr int kCellFenceDuration = 7000;
+constexpr int kDirectoryElectionDuration = 4000;
 // For the nodes to register and report their recordings after a restore.
 constexpr int kRebuildDuration = 4000;
 // Quality may take 5 s to return after a client's link recovers.
@@ -38,12 +44,15 @@ constexpr double kScriptOnlyShare = 0.3;
 // Each statement draws at most one value, since the order of evaluation of arguments is unspecified.
 class WorkloadGenerator {
  public:
-  explicit WorkloadGenerator(uint64_t seed) : seed_(seed), random_(seed) {}
+  WorkloadGenerator(uint64_t seed, RandomDeployment deployment) : seed_(seed), random_(seed) {
+    if (deployment == RandomDeployment::kRegions) regions_.emplace(random_);
+  }
 
   std::string GenerateText() {
     AddCluster();
     if (random_.GenerateBoolean(kScriptOnlyShare)) return GenerateScriptOnlyText();
     AddCalls();
+    if (regions_) AddLocalCall();
     const bool is_staggered = random_.GenerateBoolean(0.6);
     AddFaults(is_staggered);
     if (has_ended_call_) AddFinalCall();
@@ -67,7 +76,7 @@ class WorkloadGenerator {
   // of them are outages of etcd.
   std::string GenerateScriptOnlyText() {
     is_script_only_ = true;
-    has_restore_ = random_.GenerateBoolean(0.3);
+    has_restore_ = !regions_ && random_.GenerateBoolean(0.3);
     std::vector<EventAction> actions(DrawInteger(1, 4));
     for (EventAction& action : actions) {
       action =
@@ -114,9 +123,18 @@ class WorkloadGenerator {
 
   void AddCluster() {
     text_ += "\n[cluster]\n";
-    node_count_ = DrawChoice({5, 5, 6, 7});
-    AddKey("nodes", node_count_);
+    node_count_ = regions_ ? RandomRegions::kNodesPerCell : DrawChoice({5, 5, 6, 7});
+    if (!regions_) AddKey("nodes", node_count_);
     AddKey("encoder_slots", DrawChoice({24, 24, 24, 1}));
+    if (regions_) text_ += regions_->DrawTables();
+  }
+
+  // A call in one region, which most faults do not concern.
+  void AddLocalCall() {
+    text_ += "\n[[calls]]\nname = \"local\"\nmembers = { phone = 2 }\n";
+    text_ += regions_->DrawGroupKeys(/*can_span_regions=*/false);
+    AddKey("recorded_share", DrawChoice({0, 1}));
+    AddKey("join_spread_s", DrawChoice({1, 10}));
   }
 
   void AddCalls() {
@@ -138,6 +156,7 @@ class WorkloadGenerator {
     AddKey("speaker_change_s", DrawChoice({4, 8, 30}));
     AddKey("join_spread_s", 1);
     AddKey("stop_recordings", random_.GenerateBoolean(0.7));
+    if (regions_) text_ += regions_->DrawGroupKeys(/*can_span_regions=*/true);
     if (!random_.GenerateBoolean(0.3)) return;
 
     // Starts, and may end, during the faults.
@@ -147,6 +166,7 @@ class WorkloadGenerator {
     AddKey("stop_recordings", random_.GenerateBoolean(0.5));
     AddKey("start_s", "[1, 8]");
     AddKey("join_spread_s", 2);
+    if (regions_) text_ += regions_->DrawGroupKeys(/*can_span_regions=*/true);
     if (random_.GenerateBoolean(0.5)) AddKey("length_s", "[6, 10]");
   }
 
@@ -204,6 +224,7 @@ class WorkloadGenerator {
   }
 
   EventAction DrawAction() {
+    if (regions_ && random_.GenerateBoolean(0.5)) return regions_->DrawAction();
     if (random_.GenerateBoolean(0.15)) return EventAction::kKillNode;
     if (random_.GenerateBoolean(0.1)) return EventAction::kPartitionLink;
     EventAction action{};
@@ -223,10 +244,14 @@ class WorkloadGenerator {
     if (can_remove_camera && ++moderated_client_count_ > kMaxModeratedClientCount) return;
     // Clients can be selected once all have joined.
     if (IsClientAction(action)) time = std::max(time, 1500);
-    const int duration =
-        DrawInteger(50, DrawChoice({1000, kMaxFaultDuration,
-                                    is_script_only_ ? kMaxScriptOnlyFaultDuration : kMaxFaultDuration}));
-    if (has_basic_rooms_ && action <= EventAction::kDropLink)
+    const int max_duration = IsDeploymentAction(action) ? kMaxDeploymentFaultDuration : kMaxFaultDuration;
+    const int duration = DrawInteger(
+        50, DrawChoice({1000, max_duration, is_script_only_ ? kMaxScriptOnlyFaultDuration : max_duration}));
+    if (action == EventAction::kKillCell)
+      fault_end_time_ = std::max(fault_end_time_, time + kCellFenceDuration);
+    if (action == EventAction::kKillDirectory || action == EventAction::kPartitionRegion)
+      fault_end_time_ = std::max(fault_end_time_, time + duration + kDirectoryElectionDuration);
+    if (has_basic_rooms_ && (action <= EventAction::kDropLink || AffectsRegionLinks(action)))
       fault_end_time_ = std::max(fault_end_time_, time + duration + kBasicRoomRecoveryDelay);
     first_fault_time_ = std::min(first_fault_time_, time);
     has_ended_call_ |= action == EventAction::kEndCall;
@@ -242,7 +267,9 @@ class WorkloadGenerator {
       AddClientParameters(action);
     } else {
       AddKey("optional", true);
-      AddNodeParameters(action);
+      has_role_ = false;
+      if (!IsDeploymentAction(action)) AddNodeParameters(action);
+      if (regions_) text_ += regions_->DrawEventKeys(action, /*may_narrow=*/!has_role_);
     }
   }
 
@@ -258,6 +285,7 @@ class WorkloadGenerator {
   }
 
   void AddRole(std::string_view role) {
+    has_role_ = true;
     if (!is_script_only_) AddString("calls", "main");
     AddString("target", role);
   }
@@ -361,6 +389,7 @@ class WorkloadGenerator {
 
   const uint64_t seed_;
   simulation::RandomSource random_;
+  std::optional<RandomRegions> regions_;
   std::string text_;
   int node_count_ = 0;
   int lost_disk_count_ = 0;
@@ -368,6 +397,7 @@ class WorkloadGenerator {
   int first_fault_time_ = kLastFaultTime;
   int fault_end_time_ = 0;
   bool is_script_only_ = false;
+  bool has_role_ = false;  // The event that is being drawn selects by role.
   bool has_restore_ = false;
   bool has_ended_call_ = false;
   bool has_link_fault_ = false;
@@ -380,6 +410,8 @@ bool IsDrawnAtRandom(EventAction action) {
   return action != EventAction::kSlowNode && !IsDeploymentAction(action);
 }
 
-std::string GenerateRandomWorkload(uint64_t seed) { return WorkloadGenerator(seed).GenerateText(); }
+std::string GenerateRandomWorkload(uint64_t seed, RandomDeployment deployment) {
+  return WorkloadGenerator(seed, deployment).GenerateText();
+}
 
 }  // namespace ronde::tools

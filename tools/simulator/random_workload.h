@@ -7,11 +7,14 @@
 
 namespace ronde::tools {
 
-// Returns the text of a workload file that depends on `seed` only: small calls, a phase of random faults, and
-// a phase without faults in which the cluster must recover. See docs/develop/simulation.md.
-std::string GenerateRandomWorkload(uint64_t seed);
+enum class RandomDeployment : uint8_t { kOneCell, kRegions };
 
-// False for the actions that take CPU time away, which a run of this size does not model.
+// Returns the text of a workload file that depends on its arguments only: small calls, a phase of random
+// faults, and a phase without faults in which the cluster must recover. See docs/develop/simulation.md.
+std::string GenerateRandomWorkload(uint64_t seed, RandomDeployment deployment = RandomDeployment::kOneCell);
+
+// False for the actions that take CPU time away, which a run of this size does not model, and for those that
+// need several cells.
 bool IsDrawnAtRandom(EventAction action);
 
 }  // namespace ronde::tools

@@ -37,6 +37,19 @@ TEST(RandomWorkloadTest, DrawsEachActionAndUndoesItBeforeTheRecoveryDeadline) {
   }
 }
 
+TEST(RandomWorkloadTest, DrawsEachActionOfADeploymentWithRegions) {
+  std::set<EventAction> actions;
+  for (uint64_t seed = 1; seed <= 400; ++seed) {
+    const Result<Workload> workload =
+        ParseWorkload(GenerateRandomWorkload(seed, RandomDeployment::kRegions), "random");
+    ASSERT_TRUE(workload) << workload.GetError().message;
+    EXPECT_GT(workload->cluster.CountCells(), 1);
+    for (const WorkloadEvent& event : workload->events) actions.insert(event.action);
+  }
+  EXPECT_EQ(actions.size(), kEventActionNames.size() - 1);
+  EXPECT_FALSE(actions.contains(EventAction::kSlowNode));
+}
+
 TEST(RandomWorkloadTest, DrawsRecordedBackToBackMeetingsOfOneCallId) {
   int pair_count = 0;
   for (uint64_t seed = 1; seed <= 200; ++seed) {
