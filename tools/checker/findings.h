@@ -139,6 +139,7 @@ struct RunFindings {
   // Without the seconds that were explicitly refused or downgraded.
   ShareCounter admitted_served;
   std::vector<ShareCounter> admitted_served_by_group;
+  ShareCounter undenied_served;  // Also without those that were denied for lack of the control plane.
   std::map<std::string_view, UnservedFindings> unserved_by_cause;
   // Without the weights of a media sample: in all its calls, and in those that a fault touched.
   ShareCounter sample_served;

@@ -51,6 +51,7 @@ void AddServedFigures(const Workload& workload, const RunFindings& findings, jso
                    {"clients_shed", findings.shed_client_count},
                    {"clients_refused_in_outage", findings.outage_refused_client_count},
                    {"after_outage_ms", ronde::tools::ToJson(findings.admission_after_outage)}};
+  figures["undenied_served_share"] = ToJson(findings.undenied_served);
   figures["demanded_seconds"] = findings.served.total;
   figures["unserved_seconds_by_cause"] = std::move(by_cause);
   figures["audio_served_share"] = ToJson(findings.audio_served);

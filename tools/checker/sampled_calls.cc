@@ -31,7 +31,7 @@ std::vector<ShareCounter*> ListShareCounters(RunFindings& findings) {
                                          &findings.saved_microseconds, &findings.fallback_seconds};
   for (ShareCounter& counter : findings.served_by_kind) counters.push_back(&counter);
   for (ShareCounter& counter : findings.served_by_group) counters.push_back(&counter);
-  counters.push_back(&findings.admitted_served);
+  counters.insert(counters.end(), {&findings.admitted_served, &findings.undenied_served});
   for (ShareCounter& counter : findings.admitted_served_by_group) counters.push_back(&counter);
   for (SecondFindings& second : findings.timeline)
     counters.insert(counters.end(), {&second.served, &second.admitted_served});

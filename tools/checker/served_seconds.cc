@@ -76,6 +76,7 @@ class SubscriptionInspector {
       CheckLiveness(cause, time);
       if (time < viewer_.call.plan.workload.warmup) continue;
       CountSecond(cause.empty(), is_admitted);
+      if (is_admitted && cause != "denied_in_outage") findings_.undenied_served.AddCase(cause.empty());
       if (is_denied) findings_.fallback_seconds.AddCase(cause == "forwarded_fallback");
       if (cause == open_cause) continue;
       ReportInterval(open_cause, period, open_start, time);
@@ -98,7 +99,13 @@ class SubscriptionInspector {
         (!cause.empty() &&
          std::ranges::any_of(viewer_.FindSlots(source_, start - kStartupAllowance, end + kInFlightAllowance),
                              IsShedForLoad));
-    return is_shed ? "shed_for_load" : cause;
+    if (is_shed) return "shed_for_load";
+    const auto is_denied_in_outage = [](const SlotRecord* slot) {
+      return slot->reason == "control_plane_unavailable";
+    };
+    return !cause.empty() && std::ranges::any_of(viewer_.FindSlots(source_, start, end), is_denied_in_outage)
+               ? "denied_in_outage"
+               : cause;
   }
 
   std::string_view FindMediaFault(const DemandPeriod& period, RunTime start, RunTime end) const {

@@ -1,6 +1,6 @@
 #include "tools/loadgen/node_sampler.h"
 
-#include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <utility>
 
@@ -110,13 +110,14 @@ void NodeSampler::SendRequests() {
 }
 
 std::string NodeSampler::CreateTarget(int node_index) const {
-  if (layout_.CountCells() == 1)
-    return node_index < kMaxListingNodeCount ? "/v1/node" : "/v1/node?omit_live_nodes=true";
   const int index_in_cell =
       node_index - layout_.GetCell(layout_.GetCellOfNode(node_index)).node_indexes.front();
-  return fmt::format("/v1/node?omit_live_nodes={}&list_inbound_streams={}",
-                     index_in_cell * layout_.CountCells() >= kMaxListingNodeCount,
-                     clock_.GetNow() >= history_.plan.workload.warmup);
+  std::vector<std::string_view> parameters;
+  if (index_in_cell * layout_.CountCells() >= kMaxListingNodeCount)
+    parameters.emplace_back("omit_live_nodes=true");
+  if (layout_.CountRegions() > 1 && clock_.GetNow() >= history_.plan.workload.warmup)
+    parameters.emplace_back("list_inbound_streams=true");
+  return fmt::format("/v1/node{}{}", parameters.empty() ? "" : "?", fmt::join(parameters, "&"));
 }
 
 void NodeSampler::RecordControlledCalls(size_t node_index, const SampledNodeStatus& status) {

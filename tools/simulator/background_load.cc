@@ -32,7 +32,8 @@ struct StreamRate {
 
 class BackgroundEstimator {
  public:
-  explicit BackgroundEstimator(const StreamRouter& router) : router_(router) {}
+  BackgroundEstimator(const StreamRouter& router, const std::function<bool(NodeId)>& is_in_other_region)
+      : router_(router), is_in_other_region_(is_in_other_region) {}
 
   void AddCall(const CallId& call_id, const EdgeCall& call, bool is_composed_here) {
     const CallState& state = call.GetState();
@@ -73,7 +74,7 @@ class BackgroundEstimator {
     AddPeerTraffic(StreamRate(key.GetFormat()), kRecordingCopyCount, kRecordingCopyCount);
   }
 
-  const simulation::HostUsage& GetUsage() const { return usage_; }
+  BackgroundRate GetRate() const { return {usage_, region_byte_count_}; }
 
  private:
   static bool IsFlowing(const StreamRouter::FanOut& fan_out) {
@@ -82,6 +83,7 @@ class BackgroundEstimator {
 
   void AddDistribution(const StreamRouter::FanOut& fan_out, const StreamRate& rate) {
     AddPeerTraffic(rate, fan_out.child_count, fan_out.is_origin ? 0 : 1);
+    if (fan_out.parent_id && is_in_other_region_(*fan_out.parent_id)) region_byte_count_ += rate.byte_count;
     const auto count = static_cast<double>(fan_out.subscriber_count);
     usage_.AddSentMessages(true, rate.frame_count * count, rate.packet_count * count,
                            rate.byte_count * count);
@@ -94,13 +96,16 @@ class BackgroundEstimator {
   }
 
   const StreamRouter& router_;
+  const std::function<bool(NodeId)>& is_in_other_region_;
   simulation::HostUsage usage_;
+  double region_byte_count_ = 0;
 };
 
 }  // namespace
 
-simulation::HostUsage EstimateBackgroundRate(const NodeIncarnation& node, const MediaSample& sample) {
-  BackgroundEstimator estimator(node.GetStreamRouter());
+BackgroundRate EstimateBackgroundRate(const NodeIncarnation& node, const MediaSample& sample,
+                                      const std::function<bool(NodeId)>& is_in_other_region) {
+  BackgroundEstimator estimator(node.GetStreamRouter(), is_in_other_region);
   const auto& edge_calls = node.GetEdge().GetCalls();
   std::set<CallId> composed_calls;
   for (const HostedRendition& rendition : node.GetRenditionHost().ListRenditions()) {
@@ -113,7 +118,7 @@ simulation::HostUsage EstimateBackgroundRate(const NodeIncarnation& node, const 
     if (sample.calls_without_media.contains(call_id))
       estimator.AddCall(call_id, call, composed_calls.contains(call_id));
   }
-  return estimator.GetUsage();
+  return estimator.GetRate();
 }
 
 }  // namespace ronde::tools

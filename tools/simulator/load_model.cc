@@ -58,7 +58,14 @@ void LoadModel::MeasureNode(int node_index, RunTime end_time) {
             .received_bytes = static_cast<uint64_t>(usage.received_bytes)};
 
   const NodeIncarnation* node = cluster_.FindIncarnation(node_index);
-  resources.SetBackgroundRate(node ? EstimateBackgroundRate(*node, sample_) : simulation::HostUsage());
+  const auto is_in_other_region = [&](NodeId node_id) {
+    return cluster_.GetLayout().GetRegionOfNode(node_id) != cluster_.GetLayout().GetRegionOfNode(node_index);
+  };
+  const BackgroundRate rate =
+      node ? EstimateBackgroundRate(*node, sample_, is_in_other_region) : BackgroundRate();
+  resources.SetBackgroundRate(rate.usage);
+  world_.GetNetwork().AddMeteredBytes(cluster_.GetNodeHost(node_index),
+                                      static_cast<uint64_t>(rate.region_byte_count));
   if (node == nullptr) return;
   record.participant_count = node->GetEdge().CountParticipants();
   for (const HostedRendition& rendition : node->GetRenditionHost().ListRenditions()) {

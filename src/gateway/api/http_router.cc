@@ -105,9 +105,10 @@ Result<boost::json::object> ApiRequest::ParseJsonBody() const {
                fmt::format("the request body must be a JSON object{}", error ? ": " + error.message() : "")};
 }
 
-Status ApiRequest::CheckNoParameters(std::string_view known_name) const {
+Status ApiRequest::CheckNoParameters(std::initializer_list<std::string_view> known_names) const {
   for (const auto& [name, value] : query_parameters) {
-    if (!value.empty() && name != known_name) return MakeUnknownNameError("query parameter", name);
+    if (!value.empty() && std::ranges::count(known_names, name) == 0)
+      return MakeUnknownNameError("query parameter", name);
   }
   return kOk;
 }

@@ -27,8 +27,8 @@ struct ApiRequest {
 
   // Fails with kInvalidArgument unless the body is a JSON object.
   Result<boost::json::object> ParseJsonBody() const;
-  // Fails with kInvalidArgument for any nonempty query parameter besides `known_name`.
-  Status CheckNoParameters(std::string_view known_name = {}) const;
+  // Fails with kInvalidArgument for any nonempty query parameter besides `known_names`.
+  Status CheckNoParameters(std::initializer_list<std::string_view> known_names = {}) const;
   // Also fails for any field in the body.
   Status CheckNoArguments() const;
 };

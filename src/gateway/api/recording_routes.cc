@@ -131,7 +131,7 @@ void AddRecordingRoutes(HttpRouter& router, RecordingService& service) {
   };
   router.AddRoute(
       "GET", "/v1/recordings/{id}", [&service](const ApiRequest& request, HttpResponder responder) {
-        if (const Status status = request.CheckNoParameters("allow_partial"); !status)
+        if (const Status status = request.CheckNoParameters({"allow_partial"}); !status)
           return responder(MakeErrorResponse(status.GetError()));
         const Result<UnreachableSegments> unreachable = ParseTimelineRequest(request);
         if (!unreachable) return responder(MakeErrorResponse(unreachable.GetError()));

@@ -25,7 +25,7 @@ Task<Result<SpeechTracks>> ReadSpeech(RecordingService& service, RecordingId rec
 }
 
 Result<SpeechQuery> ParseIdentityQuery(const ApiRequest& request) {
-  if (const Status status = request.CheckNoParameters("allow_partial"); !status) return status.GetError();
+  if (const Status status = request.CheckNoParameters({"allow_partial"}); !status) return status.GetError();
   const Result<UnreachableSegments> unreachable = ParseTimelineRequest(request);
   if (!unreachable) return unreachable.GetError();
   return SpeechQuery{.lists_identities = true,

@@ -54,7 +54,8 @@ class RelayStream {
   bool IsExpired() const;
   std::optional<StreamLocation> GetLocation() const { return location_; }
   StreamRouter::FanOut GetFanOut() const {
-    return {publisher_ != nullptr, children_.GetNodeIds().size(), subscriber_count_};
+    return {publisher_ != nullptr, children_.GetNodeIds().size(), subscriber_count_,
+            upstream_ ? std::optional(upstream_->GetParentId()) : std::nullopt};
   }
 
  private:

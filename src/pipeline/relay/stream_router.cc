@@ -113,6 +113,14 @@ class StreamRouter::Implementation {
     const RelayStream* stream = FindStream(stream_id);
     return stream ? stream->GetFanOut() : FanOut();
   }
+  std::map<NodeId, std::vector<StreamId>> ListStreamsByParent() const {
+    std::map<NodeId, std::vector<StreamId>> stream_ids;
+    for (const auto& [stream_id, stream] : streams_) {
+      if (const std::optional<NodeId> parent_id = stream->GetFanOut().parent_id)
+        stream_ids[*parent_id].push_back(stream_id);
+    }
+    return stream_ids;
+  }
 
   const std::shared_ptr<RelayStream>& GetOrCreateStream(StreamId stream_id) {
     if (streams_.empty()) tick_timer_.StartPeriodic(kRelayTickInterval);
@@ -196,6 +204,10 @@ void StreamRouter::ReportDecodeError(const StreamLocation& location, std::string
 
 StreamRouter::FanOut StreamRouter::GetFanOut(StreamId stream_id) const {
   return implementation_->GetFanOut(stream_id);
+}
+
+std::map<NodeId, std::vector<StreamId>> StreamRouter::ListStreamsByParent() const {
+  return implementation_->ListStreamsByParent();
 }
 
 size_t StreamRouter::GetStreamCount() const { return implementation_->GetStreamCount(); }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <span>
 
@@ -105,8 +106,10 @@ class StreamRouter {
     bool is_origin = false;
     size_t child_count = 0;
     size_t subscriber_count = 0;
+    std::optional<NodeId> parent_id;
   };
   FanOut GetFanOut(StreamId stream_id) const;
+  std::map<NodeId, std::vector<StreamId>> ListStreamsByParent() const;
 
  private:
   class Implementation;

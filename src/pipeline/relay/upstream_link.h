@@ -19,6 +19,7 @@ class UpstreamLink {
   bool IsRequestDue() const { return is_request_due_; }
   // True until the first request to the current parent has been answered.
   bool IsAttaching() const { return is_attaching_; }
+  NodeId GetParentId() const { return parent_.id; }
   const Route& GetRoute() const { return route_; }
 
   void SendRequest(std::optional<FramePosition> position, bool needs_keyframe);

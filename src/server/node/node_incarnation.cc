@@ -59,6 +59,18 @@ boost::json::value DescribeLoad(const OverloadControl& overload) {
           {"shedding_depth", overload.GetSheddingDepth()}};
 }
 
+// The streams that arrive from nodes of other cells, by node.
+boost::json::array DescribeInboundStreams(const StreamRouter& router, const CellTable& cells) {
+  boost::json::array parents;
+  for (const auto& [node_id, stream_ids] : router.ListStreamsByParent()) {
+    if (!cells.IsMultiCell() || cells.FindCellOfNode(node_id) == &cells.GetSelf()) continue;
+    boost::json::array ids;
+    for (const StreamId stream_id : stream_ids) ids.push_back(ToInteger(stream_id));
+    parents.push_back({{"node_id", ToInteger(node_id)}, {"stream_ids", std::move(ids)}});
+  }
+  return parents;
+}
+
 }  // namespace
 
 NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeyRings& keys,
@@ -134,9 +146,12 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeyRings
   AddPlaybackRoutes(http_router_, {cluster_clock, recording_service_, environment.worker_pool, keys.token_key,
                                    config.public_url});
   http_router_.AddRoute("GET", "/v1/node", [this](const ApiRequest& request, const HttpResponder& responder) {
-    if (const Status status = request.CheckNoParameters("omit_live_nodes"); !status)
+    if (const Status status = request.CheckNoParameters({"omit_live_nodes", "list_inbound_streams"}); !status)
       return responder(MakeErrorResponse(status.GetError()));
-    responder(MakeJsonResponse(DescribeNode(!request.query_parameters.contains("omit_live_nodes"))));
+    boost::json::value node = DescribeNode(!request.query_parameters.contains("omit_live_nodes"));
+    if (request.query_parameters.contains("list_inbound_streams"))
+      node.as_object()["inbound_streams"] = DescribeInboundStreams(stream_router_, cell_table_);
+    responder(MakeJsonResponse(node));
   });
   http_router_.AddRoute("GET", "/metrics", [this](const ApiRequest&, const HttpResponder& responder) {
     responder(CollectMetrics(GetNodeStatus(), membership_, edge_, overload_, environment_));
