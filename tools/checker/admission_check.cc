@@ -67,25 +67,28 @@ class AdmissionCheck {
       return Require(!cluster_.IsMetadataDown(start, end), connection, "was admitted without etcd");
     Require(start < log_.FindExpulsionTime(session), connection,
             "continued a session that a removal or an end had closed");
-    Require(start < FindSpreadTime(FindReplacementTime(session)), connection,
+    const RunTime replacement_time = FindReplacementTime(session);
+    const bool is_cut_off =
+        cluster_.CanDisconnectNode(connection.record->node_id, start - kResumeDeadline, start);
+    Require(start < (is_cut_off ? FindSpreadTime(replacement_time) : replacement_time), connection,
             "continued a session that a later join had replaced");
-    Require(start < FindSpreadTime(FindLeaveTime(session)), connection,
-            "continued a session after its leave");
+    Require(start < FindLeaveTime(session), connection, "continued a session after its leave");
   }
 
-  // A resume needs no etcd, so a node that a fault cuts off from a commit may admit it from its earlier
-  // state. Only a removal and an end wait for all nodes.
+  // A resume needs no etcd, so a node that a fault keeps from a commit may admit it from its earlier state.
+  // Only a removal and an end wait for all nodes. No fault of a disk or a clock delays a commit or its news.
   RunTime FindSpreadTime(RunTime commit_time) const {
     return commit_time == RunTime::max() ? commit_time
-                                         : cluster_.FindRecoveryTime(commit_time, kResumeDeadline);
+                                         : cluster_.FindReconnectionTime(commit_time, kResumeDeadline);
   }
 
   void CheckClosed(const LoggedConnection& connection, const LoggedSession& session) {
     const RunTime close_time =
-        std::min({FindReplacementTime(session), FindLeaveTime(session), log_.FindExpulsionTime(session)});
+        std::min(FindSpreadTime(std::min(FindReplacementTime(session), log_.FindExpulsionTime(session))),
+                 FindLeaveTime(session));
     if (close_time == RunTime::max()) return;
     Require(
-        connection.end_time - kResumeDeadline <= FindSpreadTime(std::max(close_time, connection.send_time)),
+        connection.end_time - kResumeDeadline <= std::max(close_time, FindSpreadTime(connection.send_time)),
         connection, "stayed connected after the end of its session");
   }
 
@@ -99,7 +102,7 @@ class AdmissionCheck {
     return time;
   }
 
-  // Returns when the session had ended other than by a timeout, unless a fault delayed that.
+  // Returns when every node knew that the session had ended other than by a timeout.
   RunTime FindLeaveTime(const LoggedSession& session) const {
     RunTime time = RunTime::max();
     for (const LoggedConnection* connection : session.connections) {
@@ -111,7 +114,7 @@ class AdmissionCheck {
           event.reason != "timeout")
         time = std::min(time, event.time);
     }
-    return time;
+    return FindSpreadTime(time);
   }
 
   void CheckError(const LoggedConnection& connection, const LoggedSession* session) {

@@ -235,6 +235,14 @@ RunTime ClusterTimeline::FindRecoveryTime(RunTime time, TimeDelta margin) const 
   return time;
 }
 
+RunTime ClusterTimeline::FindReconnectionTime(RunTime time, TimeDelta margin) const {
+  for (const NodeEventRecord& event : faults_.events) {
+    if (CanInterruptVideo(GetDefinition(event).action) && IsInEffect(event, time - margin, time + margin))
+      time = std::max(time, GetEndTime(event) + margin);
+  }
+  return time;
+}
+
 bool ClusterTimeline::IsMetadataDown(RunTime start, RunTime end) const {
   // A call with another home, earlier or later, may have used that one's etcd.
   if (scope_.homes.size() != 1) return false;

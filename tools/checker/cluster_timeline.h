@@ -61,6 +61,8 @@ class ClusterTimeline {
   bool HasNodeFault(RunTime start, RunTime end) const;
   // Returns the first time, from `time` on, at which no fault has been in effect for `margin`.
   RunTime FindRecoveryTime(RunTime time, TimeDelta margin) const;
+  // The same for the faults that can delay a message or a transaction.
+  RunTime FindReconnectionTime(RunTime time, TimeDelta margin) const;
   // Returns true if etcd certainly has no quorum during all of the interval.
   bool IsMetadataDown(RunTime start, RunTime end) const;
   // Returns true if events can have taken away the control hosts' quorum or most nodes.

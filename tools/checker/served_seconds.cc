@@ -103,7 +103,8 @@ class SubscriptionInspector {
     const auto is_denied_in_outage = [](const SlotRecord* slot) {
       return slot->reason == "control_plane_unavailable";
     };
-    return !cause.empty() && std::ranges::any_of(viewer_.FindSlots(source_, start, end), is_denied_in_outage)
+    return !cause.empty() && std::ranges::any_of(viewer_.FindSlots(source_, start - kInFlightAllowance, end),
+                                                 is_denied_in_outage)
                ? "denied_in_outage"
                : cause;
   }
