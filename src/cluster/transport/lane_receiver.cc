@@ -48,7 +48,7 @@ bool LaneReceiver::HandleData(const DataRecord& record, Timestamp now, std::vect
 
 void LaneReceiver::BufferChunk(const DataRecord& record, Timestamp now) {
   // Retransmitted chunks can overlap, so the buffer may exceed the window.
-  if (out_of_order_size_ > 2 * GetLaneLimits(lane_).window_size) return;
+  if (out_of_order_size_ > 2 * GetLaneLimits(lane_, round_trip_).window_size) return;
   if (record.offset > std::max(highest_offset_, next_offset_)) ack_time_ = now;
   highest_offset_ = std::max(highest_offset_, record.offset + record.bytes.size());
   Bytes& chunk = out_of_order_chunks_[record.offset];
@@ -89,14 +89,17 @@ bool LaneReceiver::ConsumeChunk(uint64_t offset, ByteView bytes, bool is_in_pack
 }
 
 void LaneReceiver::WriteRecords(Timestamp now, RecordWriter& writer, TimeDelta congestion_delay) {
-  if (gap_report_time_ <= now && now < last_gap_report_time_ + congestion_delay)
-    gap_report_time_ = last_gap_report_time_ + congestion_delay;
+  // One repetition per round trip covers the loss of the report or of the retransmission.
+  const TimeDelta min_report_interval = std::max(congestion_delay, round_trip_ / 2);
+  if (gap_report_time_ <= now && now < last_gap_report_time_ + min_report_interval)
+    gap_report_time_ = last_gap_report_time_ + min_report_interval;
   if (gap_report_time_ <= now) {
     gaps_reported_offset_ = 0;
     ack_time_ = now;
     gap_report_interval_ = std::min(2 * gap_report_interval_, kMaxGapReportInterval);
-    gap_report_time_ =
-        now - last_data_time_ < kSenderSilenceTimeout ? now + gap_report_interval_ : Timestamp::max();
+    gap_report_time_ = now - last_data_time_ < kSenderSilenceTimeout + round_trip_
+                           ? now + gap_report_interval_
+                           : Timestamp::max();
   }
   if (ack_time_ == Timestamp::max() || (ack_time_ > now && writer.IsEmpty())) return;
   const AckRecord ack{lane_, next_offset_, CollectUnreportedGaps()};

@@ -22,6 +22,9 @@ class LaneReceiver {
  public:
   explicit LaneReceiver(Lane lane) : lane_(lane) {}
 
+  // For a path to another cell, whose sender has a larger window and answers a report later.
+  void SetRoundTrip(TimeDelta round_trip) { round_trip_ = round_trip; }
+
   // Appends the messages that `record` completes. Returns false if the stream is malformed.
   [[nodiscard]] bool HandleData(const DataRecord& record, Timestamp now,
                                 std::vector<ReceivedMessage>& output);
@@ -39,6 +42,7 @@ class LaneReceiver {
   std::vector<OffsetRange> CollectUnreportedGaps();
 
   Lane lane_;
+  TimeDelta round_trip_{};
   uint64_t next_offset_ = 0;
   // The length prefix of the current message, and then its body.
   Bytes partial_bytes_;

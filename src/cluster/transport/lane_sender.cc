@@ -24,6 +24,11 @@ constexpr size_t kMaxPendingRangeCount = 8 * kMaxMissingRangeCount;
 LaneSender::LaneSender(Lane lane, PeerCounters& counters)
     : lane_(lane), limits_(GetLaneLimits(lane)), counters_(counters) {}
 
+void LaneSender::SetRoundTrip(TimeDelta round_trip) {
+  round_trip_ = round_trip;
+  limits_ = GetLaneLimits(lane_, round_trip);
+}
+
 bool LaneSender::EnqueueMessage(std::shared_ptr<const Bytes> message) {
   if (end_offset_ - GetFirstRetainedOffset() + message->size() > limits_.queue_size) return false;
   PushGrowing(messages_, QueuedMessage{end_offset_, std::move(message)});
@@ -94,7 +99,7 @@ void LaneSender::WriteRecords(Timestamp now, RecordWriter& writer, int retry_sca
     sent_offset_ = GetSendLimit();
     if (lane_ != Lane::kRealtime) next_send_time_ = now + std::min(congestion_delay, kMaxCoalescingDelay);
     probe_interval_ = min_probe_interval;
-    probe_time_ = now + probe_interval_;
+    probe_time_ = now + probe_interval_ + round_trip_;
   }
 }
 

@@ -15,6 +15,9 @@ class LaneSender {
  public:
   LaneSender(Lane lane, PeerCounters& counters);
 
+  // Scales the window, the lifetime and the probes for a path to another cell.
+  void SetRoundTrip(TimeDelta round_trip);
+
   // Returns false if the queue is full.
   bool EnqueueMessage(std::shared_ptr<const Bytes> message);
   // Returns the time since the first transmission, if `ack` covers the data that was being timed.
@@ -55,7 +58,8 @@ class LaneSender {
   void CopyStream(uint64_t offset, MutableByteView output) const;
 
   const Lane lane_;
-  const LaneLimits& limits_;
+  LaneLimits limits_;
+  TimeDelta round_trip_{};
   PeerCounters& counters_;
   RingQueue<QueuedMessage> messages_;
   // GetFirstRetainedOffset() <= acked_offset_ <= sent_offset_ <= end_offset_.

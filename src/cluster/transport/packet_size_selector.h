@@ -17,7 +17,7 @@ class PacketSizeSelector {
 
   size_t GetPacketSize() const { return is_full_size_confirmed_ ? kFullSize : kBaseSize; }
   // Call after sending more than `kBaseSize` bytes at once. Returns whether a probe of `kFullSize` is due.
-  bool PollProbe(bool has_retransmitted, Timestamp now);
+  bool PollProbe(bool has_retransmitted, Timestamp now, TimeDelta round_trip = {});
   void HandleProbeReply();
 
  private:

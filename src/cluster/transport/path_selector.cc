@@ -16,7 +16,7 @@ constexpr TimeDelta kDirectHoldTime = 500ms;
 }  // namespace
 
 bool PathSelector::IsStalled(Timestamp now) const {
-  return wait_start_time_ && now - *wait_start_time_ >= kStallTimeout;
+  return wait_start_time_ && now - *wait_start_time_ >= kStallTimeout + 2 * round_trip_;
 }
 
 PathSelector::Probes PathSelector::PollProbes(bool is_awaiting_ack, int retry_scale, Timestamp now) {
@@ -42,7 +42,7 @@ void PathSelector::HandleDirectReply(Timestamp now) {
 }
 
 bool PathSelector::HearsPeerDirectly(Timestamp now) const {
-  return direct_packet_time_ > now - kStallTimeout;
+  return direct_packet_time_ > now - kStallTimeout - round_trip_;
 }
 
 void PathSelector::HandleDetourReply(const SocketAddress& detour, bool does_peer_hear_directly,
@@ -53,7 +53,7 @@ void PathSelector::HandleDetourReply(const SocketAddress& detour, bool does_peer
 }
 
 void PathSelector::HandleDetourPacket(const SocketAddress& detour, Timestamp now) {
-  if (direct_reply_time_ < now - kDirectHoldTime) detour_ = detour;
+  if (direct_reply_time_ < now - kDirectHoldTime - round_trip_) detour_ = detour;
 }
 
 }  // namespace ronde

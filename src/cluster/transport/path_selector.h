@@ -19,6 +19,9 @@ class PathSelector {
     std::optional<int> search_round;  // Present if detours are to be probed too. Counts from zero.
   };
 
+  // For a path to another cell, which is stalled that much later.
+  void SetRoundTrip(TimeDelta round_trip) { round_trip_ = round_trip; }
+
   // No value means the direct path.
   const std::optional<SocketAddress>& GetDetour() const { return detour_; }
 
@@ -44,6 +47,7 @@ class PathSelector {
  private:
   bool IsStalled(Timestamp now) const;
 
+  TimeDelta round_trip_{};
   std::optional<SocketAddress> detour_;
   std::optional<Timestamp> wait_start_time_;
   Timestamp next_probe_time_;

@@ -9,6 +9,9 @@ struct PeerCounters {
   uint64_t& bytes_sent = counters.GetCounter("peer_bytes_sent");
   uint64_t& packets_sent = counters.GetCounter("peer_packets_sent");
   uint64_t& retransmitted_bytes = counters.GetCounter("peer_retransmitted_bytes");
+  // Between cells: the bytes of forward error correction, and the lost packets that it recovered.
+  uint64_t& repair_bytes = counters.GetCounter("peer_repair_bytes");
+  uint64_t& recovered_packets = counters.GetCounter("peer_recovered_packets");
   // One per link that starts, and one every 10 s on a path whose MTU is too small for full-size packets.
   uint64_t& base_size_probes = counters.GetCounter("peer_base_size_probes");
   // Not acknowledged within their lifetime. They may have been delivered.

@@ -11,6 +11,8 @@ constexpr TimeDelta kMaxHandshakeInterval = 80ms;
 constexpr TimeDelta kUnreliableLifetime = 200ms;
 constexpr size_t kMaxUnreliableQueueLength = 256;
 constexpr size_t kMaxWaitingProbes = 8;
+// On a shorter path a retransmission is as fast as a repair packet.
+constexpr TimeDelta kMinProtectedRoundTrip = FecEncoder::kRepairInterval;
 constexpr size_t kMaxPacketsPerMessage = std::min(
     DatagramSocket::kMaxSegmentCount, DatagramSocket::kMaxMessageSize / PacketSizeSelector::kFullSize);
 // Fits a routing record of another link.
@@ -35,13 +37,27 @@ PeerLink::PeerLink(PeerContext& context, const SocketAddress& address)
       flush_timer_(context.scheduler, [this] { Flush(); }),
       urgent_flush_timer_(context.scheduler, [this] { Flush(); }, Timer::Priority::kUrgent) {}
 
+void PeerLink::MarkAsRemote() {
+  if (remote_path_) return;
+  remote_path_ = std::make_unique<RemotePath>();
+  ApplyRoundTrip();
+}
+
+void PeerLink::ApplyRoundTrip() {
+  const TimeDelta round_trip = GetRoundTrip();
+  for (LaneSender& sender : senders_) sender.SetRoundTrip(round_trip);
+  for (LaneReceiver& receiver : receivers_) receiver.SetRoundTrip(round_trip);
+  path_.SetRoundTrip(round_trip);
+}
+
 bool PeerLink::EnqueueMessage(Lane lane, std::shared_ptr<const Bytes> message) {
   last_activity_time_ = context_.scheduler.GetNow();
   (lane == Lane::kUnreliable ? urgent_flush_timer_ : flush_timer_).StartNoLaterThan(last_activity_time_);
   if (lane != Lane::kUnreliable)
     return senders_[static_cast<size_t>(lane)].EnqueueMessage(std::move(message));
   if (unreliable_messages_.size() >= kMaxUnreliableQueueLength) return false;
-  unreliable_messages_.push_back({std::move(message), last_activity_time_ + kUnreliableLifetime});
+  unreliable_messages_.push_back(
+      {std::move(message), last_activity_time_ + kUnreliableLifetime + GetRoundTrip()});
   return true;
 }
 
@@ -72,7 +88,15 @@ bool PeerLink::HandlePacket(MutableByteView packet, std::vector<ReceivedMessage>
     receivers_ = CreateReceivers();
     for (LaneSender& sender : senders_) sender.Rewind();
     for (const RoutingRecord& probe : std::exchange(waiting_probes_, {})) SendRoutingRecord(probe);
+    if (remote_path_) {
+      remote_path_->decoder.reset();
+      ApplyRoundTrip();
+    }
   }
+  if (GetRoundTrip() >= kMinProtectedRoundTrip && !opened.payload.empty() && !remote_path_->decoder)
+    remote_path_->decoder = std::make_unique<FecDecoder>();
+  if (remote_path_ && remote_path_->decoder && !opened.payload.empty())
+    remote_path_->decoder->AddPacket(opened.packet_number, opened.payload);
   if (!HandleRecords(opened.payload, output, routing_record)) ++context_.counters.invalid_packets;
   ScheduleFlush();
   return true;
@@ -80,11 +104,12 @@ bool PeerLink::HandlePacket(MutableByteView packet, std::vector<ReceivedMessage>
 
 void PeerLink::ReleaseUnusedMemory() {
   session_.ReleaseKeys();
+  if (remote_path_) remote_path_->decoder.reset();
   for (LaneSender& sender : senders_) sender.ReleaseUnusedMemory();
 }
 
 bool PeerLink::HandleRecords(ByteView payload, std::vector<ReceivedMessage>& output,
-                             std::optional<RoutingRecord>& routing_record) {
+                             std::optional<RoutingRecord>& routing_record, bool is_recovered) {
   ByteReader reader(payload);
   while (true) {
     const auto record = ReadRecord(reader);
@@ -103,9 +128,24 @@ bool PeerLink::HandleRecords(ByteView payload, std::vector<ReceivedMessage>& out
       }
     } else if (const auto* unreliable = std::get_if<UnreliableRecord>(&record)) {
       output.push_back({Lane::kUnreliable, unreliable->message});
+    } else if (const auto* repair = std::get_if<RepairRecord>(&record)) {
+      if (!is_recovered) HandleRepair(*repair, output);
+      return !is_recovered;
     } else {
       return !std::get<EndOfPacket>(record).is_malformed;
     }
+  }
+}
+
+void PeerLink::HandleRepair(const RepairRecord& repair, std::vector<ReceivedMessage>& output) {
+  MarkAsRemote();
+  if (!remote_path_->decoder) remote_path_->decoder = std::make_unique<FecDecoder>();
+  for (const FecDecoder::Packet& packet : remote_path_->decoder->AddRepair(repair)) {
+    if (!session_.AcceptPacketNumber(packet.number)) continue;
+    ++context_.counters.recovered_packets;
+    std::optional<RoutingRecord> routing_record;
+    if (!HandleRecords(packet.payload, output, routing_record, /*is_recovered=*/true))
+      ++context_.counters.invalid_packets;
   }
 }
 
@@ -113,7 +153,12 @@ bool PeerLink::HandleRecords(ByteView payload, std::vector<ReceivedMessage>& out
 void PeerLink::HandleAck(const AckRecord& ack) {
   const auto lane_index = static_cast<size_t>(ack.lane);
   const std::optional<TimeDelta> ack_delay = senders_[lane_index].HandleAck(ack, last_activity_time_);
-  if (ack_delay) context_.congestion.AddSample(*ack_delay, congestion_window_number_, last_activity_time_);
+  if (ack_delay && remote_path_) {
+    remote_path_->round_trip.AddSample(*ack_delay);
+    ApplyRoundTrip();
+  } else if (ack_delay) {
+    context_.congestion.AddSample(*ack_delay, congestion_window_number_, last_activity_time_);
+  }
   if (std::exchange(last_ack_offsets_[lane_index], ack.next_offset) != ack.next_offset ||
       ack.missing_ranges.empty())
     path_.HandleProgress();
@@ -164,8 +209,9 @@ void PeerLink::Flush() {
   // Every path is slow then, and a detour would double the packets.
   congestion_delay >= PathSelector::kStallTimeout ? path_.Reset() : SendProbes(now);
   const bool has_detour = path_.GetDetour().has_value();
-  const size_t payload_size =
-      (has_detour ? kMaxDetourPacketSize : packet_size_.GetPacketSize()) - session_.GetOverhead();
+  bool is_protected = !has_detour && congestion_delay == 0us && GetRoundTrip() >= kMinProtectedRoundTrip;
+  const size_t payload_size = (has_detour ? kMaxDetourPacketSize : packet_size_.GetPacketSize()) -
+                              session_.GetOverhead() - (is_protected ? kRepairOverhead : 0);
   RecordWriter writer(context_.payload_buffer, payload_size);
   const uint64_t retransmitted_bytes = context_.counters.retransmitted_bytes;
   bool needs_handshake = session_.IsReplyRequested();
@@ -174,21 +220,27 @@ void PeerLink::Flush() {
     unreliable_messages_.clear();
     for (LaneSender& sender : senders_)
       sender.WriteRecords(now, writer, context_.retry_scale, congestion_delay);
+    // A later acknowledgement replaces a lost one.
+    is_protected &= !writer.IsEmpty();
     for (LaneReceiver& receiver : receivers_) receiver.WriteRecords(now, writer, congestion_delay);
   } else if (needs_handshake || handshake_time_ <= now) {
     needs_handshake = true;
     handshake_time_ = now + std::max(handshake_interval_, congestion_delay);
     handshake_interval_ = std::min(2 * handshake_interval_, kMaxHandshakeInterval);
   }
-  if (needs_handshake || !writer.IsEmpty()) {
+  if (is_protected && !writer.IsEmpty()) {
+    SendProtectedPayloads(context_.payload_buffer, payload_size);
+  } else if (needs_handshake || !writer.IsEmpty()) {
     has_detour ? SendThroughDetour(context_.payload_buffer, payload_size)
                : SendPayloads(context_.payload_buffer, payload_size);
   }
   const bool has_large_packets =
       !has_detour && context_.payload_buffer.size() + session_.GetOverhead() > PacketSizeSelector::kBaseSize;
   if (has_large_packets && congestion_delay == 0us &&
-      packet_size_.PollProbe(context_.counters.retransmitted_bytes > retransmitted_bytes, now))
+      packet_size_.PollProbe(context_.counters.retransmitted_bytes > retransmitted_bytes, now,
+                             GetRoundTrip()))
     SendSizeProbe();
+  if (remote_path_) SendDueRepair();
   session_.ClearReplyRequest();
   ScheduleFlush();
 }
@@ -215,6 +267,33 @@ void PeerLink::SendPayloads(ByteView payloads, size_t payload_size) {
   } while (!payloads.empty());
 }
 
+void PeerLink::SendProtectedPayloads(ByteView payloads, size_t payload_size) {
+  FecEncoder& encoder = remote_path_->encoder;
+  while (!payloads.empty()) {
+    const ByteView group =
+        payloads.first(std::min(payloads.size(), encoder.GetFreePacketCount() * payload_size));
+    payloads = payloads.subspan(group.size());
+    uint64_t packet_number = session_.GetNextPacketNumber();
+    SendPayloads(group, payload_size);
+    for (size_t offset = 0; offset < group.size(); offset += payload_size) {
+      encoder.AddPacket(packet_number++, group.subspan(offset, std::min(payload_size, group.size() - offset)),
+                        context_.scheduler.GetNow());
+    }
+    SendDueRepair();
+  }
+}
+
+void PeerLink::SendDueRepair() {
+  const Timestamp now = context_.scheduler.GetNow();
+  if (now < remote_path_->encoder.GetNextDeadline()) return;
+  const size_t payload_size = packet_size_.GetPacketSize() - session_.GetOverhead();
+  Bytes payload;
+  RecordWriter writer(payload, payload_size);
+  remote_path_->encoder.WriteRepair(now, payload_size, writer);
+  context_.counters.repair_bytes += payload.size();
+  if (!payload.empty()) SendPayloads(payload, payload_size);
+}
+
 void PeerLink::ScheduleFlush() {
   const bool has_unreliable = !unreliable_messages_.empty();
   Timestamp deadline = Timestamp::max();
@@ -226,6 +305,7 @@ void PeerLink::ScheduleFlush() {
   } else if (has_unreliable || !std::ranges::all_of(senders_, &LaneSender::IsEmpty)) {
     deadline = handshake_time_;
   }
+  if (remote_path_) deadline = std::min(deadline, remote_path_->encoder.GetNextDeadline());
   // Unscaled retransmissions are frequent enough to carry the search.
   if (context_.retry_scale > 1 && !std::ranges::all_of(senders_, &LaneSender::IsEmpty))
     deadline = std::min(deadline, path_.GetNextRoundTime());

@@ -5,11 +5,13 @@
 #include "base/io/datagram_socket.h"
 #include "base/io/timer.h"
 #include "cluster/transport/congestion_detector.h"
+#include "cluster/transport/fec.h"
 #include "cluster/transport/lane_receiver.h"
 #include "cluster/transport/lane_sender.h"
 #include "cluster/transport/packet_size_selector.h"
 #include "cluster/transport/path_selector.h"
 #include "cluster/transport/peer_session.h"
+#include "cluster/transport/round_trip_estimator.h"
 
 namespace ronde {
 
@@ -50,6 +52,13 @@ class PeerLink {
   // For a link without recent traffic. It changes nothing that the peer can observe.
   void ReleaseUnusedMemory();
 
+  // The peer is in another cell. The link then follows its measured round trip, corrects errors forward if
+  // that is long, and does not count as congestion.
+  void MarkAsRemote();
+  bool IsRemote() const { return remote_path_ != nullptr; }
+  // Zero unless the link is remote.
+  TimeDelta GetRoundTrip() const { return remote_path_ ? remote_path_->round_trip.GetRoundTrip() : 0us; }
+
   PathSelector& GetPath() { return path_; }
   Timestamp GetLastActivityTime() const { return last_activity_time_; }
 
@@ -59,14 +68,24 @@ class PeerLink {
     Timestamp expiry_time;
   };
 
+  struct RemotePath {
+    RoundTripEstimator round_trip;
+    FecEncoder encoder;
+    std::unique_ptr<FecDecoder> decoder;  // Null on a short path, and while the link is idle.
+  };
+
   bool HandleRecords(ByteView payload, std::vector<ReceivedMessage>& output,
-                     std::optional<RoutingRecord>& routing_record);
+                     std::optional<RoutingRecord>& routing_record, bool is_recovered = false);
   void HandleAck(const AckRecord& ack);
+  void HandleRepair(const RepairRecord& repair, std::vector<ReceivedMessage>& output);
+  void ApplyRoundTrip();
   void Flush();
   void SendProbes(Timestamp now);
   void SendSizeProbe();
   void SendThroughDetour(ByteView payloads, size_t payload_size);
   void SendPayloads(ByteView payloads, size_t payload_size);
+  void SendProtectedPayloads(ByteView payloads, size_t payload_size);
+  void SendDueRepair();
   void ScheduleFlush();
 
   PeerContext& context_;
@@ -76,6 +95,7 @@ class PeerLink {
   std::array<LaneReceiver, kReliableLaneCount> receivers_;
   std::array<uint64_t, kReliableLaneCount> last_ack_offsets_{};
   uint64_t congestion_window_number_ = 0;
+  std::unique_ptr<RemotePath> remote_path_;  // Null inside a cell.
   PathSelector path_;
   PacketSizeSelector packet_size_;
   std::vector<RoutingRecord> waiting_probes_;

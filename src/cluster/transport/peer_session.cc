@@ -115,7 +115,7 @@ PeerSession::OpenedPacket PeerSession::OpenPacket(MutableByteView packet) {
   }
   if (!is_sender_new && !AcceptPacketNumber(packet_number)) return {.outcome = Outcome::kReplayed};
 
-  OpenedPacket opened{.outcome = Outcome::kAuthentic};
+  OpenedPacket opened{.outcome = Outcome::kAuthentic, .packet_number = packet_number};
   if (has_handshake) remote_challenge_ = challenge;
   if (is_sender_new) {
     if (echo != challenge_) {

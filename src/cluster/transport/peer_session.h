@@ -38,6 +38,7 @@ class PeerSession {
     bool is_remote_new = false;
     // Empty unless the packet is fresh and was meant for this object.
     ByteView payload;
+    uint64_t packet_number = 0;
   };
 
   // The session follows a rotation of `cluster_key` without a handshake, and loses no packet.
@@ -45,6 +46,10 @@ class PeerSession {
 
   OpenedPacket OpenPacket(MutableByteView packet);
 
+  // Returns false if the packet has been accepted before, or is too old to tell.
+  bool AcceptPacketNumber(uint64_t packet_number);
+
+  uint64_t GetNextPacketNumber() const { return next_packet_number_; }
   // The bytes that `SealPacket` adds. Constant between `OpenPacket` and `ClearReplyRequest`.
   size_t GetOverhead() const;
   // `packet` has `GetOverhead()` bytes more than `payload`.
@@ -66,7 +71,6 @@ class PeerSession {
 
   bool HasHandshake() const { return !is_confirmed_ || is_reply_requested_; }
   void FollowKeyRotation();
-  bool AcceptPacketNumber(uint64_t packet_number);
 
   const KeyRing cluster_key_;
   const uint8_t version_;

@@ -66,6 +66,15 @@ bool PeerTransport::EnqueueMessage(const SocketAddress& destination, Lane lane,
   return link != nullptr && link->EnqueueMessage(lane, std::move(message));
 }
 
+void PeerTransport::MarkAsRemote(const SocketAddress& address) {
+  if (PeerLink* link = FindLink(address)) link->MarkAsRemote();
+}
+
+TimeDelta PeerTransport::GetRoundTrip(const SocketAddress& address) const {
+  const auto link = links_.find(address);
+  return link != links_.end() ? link->second->GetRoundTrip() : 0us;
+}
+
 PeerLink* PeerTransport::FindLink(const SocketAddress& address) {
   auto link = links_.find(address);
   if (link == links_.end()) {

@@ -31,6 +31,11 @@ class PeerTransport {
   std::optional<ErrorCode> SendMessage(const SocketAddress& destination, Lane lane,
                                        std::shared_ptr<const Bytes> message);
 
+  // See `PeerLink::MarkAsRemote`. The mark ends with the link, so repeat it with each message.
+  void MarkAsRemote(const SocketAddress& address);
+  // Zero unless `address` has that mark.
+  TimeDelta GetRoundTrip(const SocketAddress& address) const;
+
   // Without a selector, this process searches for no detours, but follows and serves those of others.
   void SetDetourSelector(PeerContext::DetourSelector selector) {
     context_.select_detours = std::move(selector);

@@ -6,7 +6,7 @@
 namespace ronde {
 namespace {
 
-enum RecordType : uint8_t { kPadding, kData, kAck, kUnreliable, kRouting };
+enum RecordType : uint8_t { kPadding, kData, kAck, kUnreliable, kRouting, kRepair };
 
 constexpr size_t kOffsetSize = 6;
 
@@ -15,21 +15,36 @@ constexpr std::array<LaneLimits, kReliableLaneCount> kLaneLimits = {{
     {.lifetime = kControlLaneLifetime, .window_size = 256 << 10, .queue_size = 16 << 20},
     {.lifetime = 10s, .window_size = 128 << 10, .queue_size = 64 << 20},
 }};
+// Each multiple of this round trip adds a window, so a long path carries the rate of one that takes 30 ms.
+constexpr TimeDelta kRoundTripPerWindow = 30ms;
 
 uint64_t ReadOffset(ByteReader& reader) { return reader.ReadInteger<uint64_t, kOffsetSize>(); }
 void AppendOffset(Bytes& output, uint64_t offset) { AppendBigEndian<uint64_t, kOffsetSize>(output, offset); }
 
 }  // namespace
 
-const LaneLimits& GetLaneLimits(Lane lane) { return kLaneLimits.at(static_cast<size_t>(lane)); }
+LaneLimits GetLaneLimits(Lane lane, TimeDelta round_trip) {
+  LaneLimits limits = kLaneLimits.at(static_cast<size_t>(lane));
+  limits.window_size *= 1 + round_trip / kRoundTripPerWindow;
+  // The report of a gap and the acknowledgement of its retransmission.
+  if (lane == Lane::kRealtime) limits.lifetime += 2 * round_trip;
+  return limits;
+}
 
-std::variant<EndOfPacket, DataRecord, AckRecord, UnreliableRecord, RoutingRecord> ReadRecord(
+std::variant<EndOfPacket, DataRecord, AckRecord, UnreliableRecord, RoutingRecord, RepairRecord> ReadRecord(
     ByteReader& reader) {
   constexpr EndOfPacket kMalformed{.is_malformed = true};
   const auto type = reader.ReadInteger<uint8_t>();
   if (type == kPadding) return EndOfPacket{};
   if (type == kUnreliable) {
     const UnreliableRecord record{reader.ReadBytes(reader.ReadInteger<uint16_t>())};
+    if (reader.HasFailed()) return kMalformed;
+    return record;
+  }
+  if (type == kRepair) {
+    const RepairRecord record{ReadOffset(reader), reader.ReadInteger<uint64_t>(),
+                              reader.ReadInteger<uint8_t>(),
+                              reader.ReadBytes(reader.ReadInteger<uint16_t>())};
     if (reader.HasFailed()) return kMalformed;
     return record;
   }
@@ -104,6 +119,16 @@ void RecordWriter::WriteUnreliable(ByteView message) {
   buffer_.push_back(kUnreliable);
   AppendBigEndian(buffer_, static_cast<uint16_t>(message.size()));
   AppendBytes(buffer_, message);
+}
+
+void RecordWriter::WriteRepair(const RepairRecord& record) {
+  EnsureSpace(kRepairRecordHeaderSize + record.symbol.size());
+  buffer_.push_back(kRepair);
+  AppendOffset(buffer_, record.first_packet_number);
+  AppendBigEndian(buffer_, record.packet_mask);
+  buffer_.push_back(record.index);
+  AppendBigEndian(buffer_, static_cast<uint16_t>(record.symbol.size()));
+  AppendBytes(buffer_, record.symbol);
 }
 
 void RecordWriter::WriteRouting(const RoutingRecord& record) {

@@ -16,6 +16,7 @@
 //   ack         type:8=2 lane:8 next_offset:48 range_count:8 (begin:48 end:48)*
 //   unreliable  type:8=3 size:16 bytes
 //   routing     type:8=4 operation:8 hop:8 ip:128 port:16 size:16 bytes
+//   repair      type:8=5 first_packet_number:48 packet_mask:64 index:8 size:16 bytes
 
 namespace ronde {
 
@@ -23,6 +24,7 @@ inline constexpr size_t kReliableLaneCount = 3;
 inline constexpr size_t kMessagePrefixSize = 4;
 inline constexpr size_t kDataRecordHeaderSize = 16;
 inline constexpr size_t kRoutingRecordHeaderSize = 23;
+inline constexpr size_t kRepairRecordHeaderSize = 18;
 inline constexpr size_t kMaxMissingRangeCount = 32;
 
 // A receiver waits this long for a packet that can carry its acknowledgement. A lower value detects the
@@ -35,7 +37,8 @@ struct LaneLimits {
   size_t queue_size;
 };
 
-const LaneLimits& GetLaneLimits(Lane lane);
+// `round_trip` is zero inside a cell.
+LaneLimits GetLaneLimits(Lane lane, TimeDelta round_trip = {});
 
 struct OffsetRange {
   uint64_t begin = 0;
@@ -79,11 +82,19 @@ struct RoutingRecord {
   ByteView packet;        // For kPacket: sealed by the source for the destination. Padding for kSizeProbe.
 };
 
+// See fec.h. Alone in its packet.
+struct RepairRecord {
+  uint64_t first_packet_number = 0;
+  uint64_t packet_mask = 0;  // Bit i is packet `first_packet_number + i`.
+  uint8_t index = 0;         // Selects the coefficients.
+  ByteView symbol;
+};
+
 struct EndOfPacket {
   bool is_malformed = false;
 };
 
-std::variant<EndOfPacket, DataRecord, AckRecord, UnreliableRecord, RoutingRecord> ReadRecord(
+std::variant<EndOfPacket, DataRecord, AckRecord, UnreliableRecord, RoutingRecord, RepairRecord> ReadRecord(
     ByteReader& reader);
 
 // Packs records into payloads of equal size, except for the last, as GSO requires.
@@ -97,6 +108,7 @@ class RecordWriter {
   void WriteAck(const AckRecord& ack);
   void WriteUnreliable(ByteView message);
   void WriteRouting(const RoutingRecord& record);
+  void WriteRepair(const RepairRecord& record);
 
   bool IsEmpty() const { return buffer_.empty(); }
 
