@@ -50,6 +50,7 @@ void SimulatedControlPlane::StartMonitor(int host_index) {
   if (directory_ != nullptr) {
     process.directory_gateway.emplace(cell_, host, *process.messenger, host.GetMetadataStore(),
                                       directory_->GetClient(host), control_host.counters);
+    process.view_mirror.emplace(cell_, host, *process.messenger, host.GetMetadataStore());
   }
 }
 

@@ -5,6 +5,7 @@
 
 #include "base/auth/cluster_keys.h"
 #include "base/io/timer.h"
+#include "cluster/cells/cell_view_mirror.h"
 #include "cluster/cells/directory_gateway.h"
 #include "cluster/membership/monitor.h"
 #include "cluster/metadata/proxy_server.h"
@@ -50,6 +51,7 @@ class SimulatedControlPlane {
     std::optional<MetadataProxy> proxy;
     std::optional<ProxyServer> proxy_server;
     std::optional<DirectoryGateway> directory_gateway;
+    std::optional<CellViewMirror> view_mirror;
   };
   struct ControlHost {
     simulation::SimulatedHost& host;

@@ -76,6 +76,7 @@ void CallController::HandleCoordinatorChange(bool is_commit) {
 void CallController::ApplySettings(const CallSettings& settings) {
   if (settings.version <= settings_.version) return;
   settings_ = settings;
+  remote_leases_.PublishSettings(call_id_, settings);
   coordinator_.CheckSequence(ToInteger(settings.version));
   roster_.RemoveParticipantsIf(std::bind_front(&CallController::IsEvicted, this),
                                context_.scheduler.GetNow());
@@ -91,8 +92,9 @@ void CallController::HandleSettingsNotice(const CallSettingsNotice& notice,
 }
 
 std::vector<NodeId> CallController::ListOutdatedEdges(Epoch settings_version) const {
-  std::vector<NodeId> node_ids;
+  std::vector<NodeId> node_ids = remote_leases_.ListOutdatedEdges(settings_version);
   for (const auto& [node, edge] : edges_) {
+    if (context_.membership.IsRemote(node.id)) continue;
     const bool has_participants = edge.HasConnections() || !edge.report_time;
     if (has_participants && edge.settings_version < settings_version && !context_.membership.IsRevoked(node))
       node_ids.push_back(node.id);
@@ -120,6 +122,8 @@ EdgeReportResponse CallController::ApplyReport(NodeIdentity edge_node, EdgeRepor
   const Timestamp now = context_.scheduler.GetNow();
   EdgeReportResponse response;
   if (report.settings_version < settings_.version) response.settings = settings_;
+  if (context_.membership.IsRemote(edge_node.id))
+    response.lease = remote_leases_.HandleReport(edge_node, report, coordinator_.FindRecord() != nullptr);
   // The edge evicts these itself, and tells them why.
   const size_t evicted_count = std::erase_if(report.participants, [&](const Participant& participant) {
     return settings_.FindEviction(participant).has_value();
@@ -324,7 +328,8 @@ bool CallController::RunMaintenance(EdgeCoverage& edge_coverage) {
     // Adoption relies on knowing which edges have reported, the empty ones included.
     if (entry.second.expiry_time > now || (IsInRecoveryPeriod() && roster_.GetParticipantCount() > 0))
       return false;
-    if (entry.second.HasConnections() && context_.membership.IsLive(entry.first))
+    if (entry.second.HasConnections() && !context_.membership.IsRemote(entry.first.id) &&
+        context_.membership.IsLive(entry.first))
       edge_coverage.AddSilentEdge(entry.first);
     roster_.RemoveEdge(entry.first, now);
     ScheduleUpdate();
@@ -476,7 +481,8 @@ void CallController::CopySpeakerOrder() {
 std::map<NodeId, int> CallController::CountParticipantsByEdge() const {
   std::map<NodeId, int> counts;
   for (const auto& [node, edge] : edges_) {
-    if (edge.participant_count > 0 && context_.membership.IsLive(node))
+    if (edge.participant_count > 0 && !context_.membership.IsRemote(node.id) &&
+        context_.membership.IsLive(node))
       counts[node.id] = edge.participant_count;
   }
   return counts;

@@ -5,6 +5,7 @@
 
 #include "call/controller/call_coordinator.h"
 #include "call/controller/edge_coverage.h"
+#include "call/controller/remote_leases.h"
 #include "call/controller/rendition_set.h"
 #include "call/controller/roster.h"
 #include "call/controller/settings_confirmations.h"
@@ -49,6 +50,8 @@ class CallController {
   void HandleLeaseChange() { ScheduleUpdate(); }
   Result<RosterPage> GetRosterPage(uint32_t offset) const;
   std::map<NodeId, int> CountParticipantsByEdge() const;
+
+  Timestamp GetRemoteLeaseEndTime() const { return remote_leases_.GetEndTime(); }
 
   // Call a few times per second. Removes expired edges. Returns false once the call has ended.
   bool RunMaintenance(EdgeCoverage& edge_coverage);
@@ -114,6 +117,7 @@ class CallController {
 
   CallSettings settings_;
   SettingsConfirmations confirmations_;
+  RemoteLeases remote_leases_{context_, [this] { confirmations_.CheckEdges(); }};
   // The renditions as the timeline last described them.
   CallState described_state_;
   // Set once the record is read, or is late and an edge has handed its settings over.

@@ -36,6 +36,16 @@ NodeId CallPlacer::PlaceParticipant(const PlacementRequest& request, Participant
   return assignment.node_id;
 }
 
+Result<CellPlacement> CallPlacer::PlaceFromOtherCell(const CallId& call_id, ParticipantCounts call_counts) {
+  const Membership& membership = context_.membership;
+  const NodeId node_id = PlaceParticipant({call_id}, std::move(call_counts));
+  const NodeLoad load = membership.GetLoad(node_id);
+  if (GetAdmissionShare(load) >=
+      GetNodeAdmissionLimit(ClientPriority::kJoin, membership.GetSchedulableNodes()))
+    return Error{ErrorCode::kResourceExhausted, "the cell has no room for call_id=" + call_id};
+  return CellPlacement{*membership.FindNode(node_id), load};
+}
+
 NodeId CallPlacer::SelectCallNode(const PlacementRequest& request, ParticipantCounts call_counts) const {
   if (const auto last = last_assignments_.find(request.call_id); last != last_assignments_.end())
     call_counts.try_emplace(last->second.node_id, 1);

@@ -4,7 +4,7 @@
 #include <map>
 
 #include "call/controller/controller_context.h"
-#include "call/protocol/placement_request.h"
+#include "call/protocol/cell_placement.h"
 #include "media/policy/edge_placement.h"
 
 namespace ronde {
@@ -18,6 +18,7 @@ class CallPlacer {
 
   // `call_counts` has the call's participants on each edge that has reported.
   NodeId PlaceParticipant(const PlacementRequest& request, ParticipantCounts call_counts);
+  Result<CellPlacement> PlaceFromOtherCell(const CallId& call_id, ParticipantCounts call_counts);
 
  private:
   struct Assignment {

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "call/protocol/cell_placement.h"
 #include "call/protocol/controller_link.h"
 #include "recording/model/messages.h"
 
@@ -93,6 +94,13 @@ ControllerService::ControllerService(const ControllerContext& context, Recording
         responder(placer_.PlaceParticipant(request, controller != nullptr
                                                         ? controller->CountParticipantsByEdge()
                                                         : CallPlacer::ParticipantCounts{}));
+      }));
+  registrations_.push_back(messenger.RegisterRequestHandler<CellPlacementRequest>(
+      [this](const MessageSender&, const CellPlacementRequest& request, const auto& responder) {
+        const CallController* controller = FindController(request.call_id);
+        responder(placer_.PlaceFromOtherCell(request.call_id, controller != nullptr
+                                                                  ? controller->CountParticipantsByEdge()
+                                                                  : CallPlacer::ParticipantCounts{}));
       }));
   registrations_.push_back(messenger.RegisterRequestHandler<QuerySaveFaultRequest>(
       [this](const MessageSender&, const QuerySaveFaultRequest& request, const auto& responder) {
@@ -293,6 +301,8 @@ void ControllerService::ReleaseMovedCalls() {
       ++entry;
       continue;
     }
+    if (const CallController* controller = FindController(entry->first))
+      edge_coverage_.AddReleasedLeases(controller->GetRemoteLeaseEndTime());
     controllers_.erase(entry->first);
     entry->second.FailRequests(status.GetError());
     release_times_[entry->first] = context_.scheduler.GetNow();

@@ -5,6 +5,12 @@
 #include "cluster/membership/rendezvous_hash.h"
 
 namespace ronde {
+namespace {
+
+// The standbys of a room in another cell are in its own region, and get this long to claim it first.
+constexpr TimeDelta kRemoteStandbyDelay = 2s;
+
+}  // namespace
 
 void DialogSupervisor::HandleUpdate(const UpdateDialog& update, std::function<void(Status)> callback) {
   store_.AddRequest({[update](const CallRecord&) { return CallCommand{update}; },
@@ -37,6 +43,8 @@ void DialogSupervisor::RunMaintenance(const CallRecord& record) {
     const bool is_new = previous == previous_orphans.end() || previous->second.term != dialog.term;
     Orphan& orphan = orphans_[participant_id] = is_new ? Orphan{dialog.term, now} : previous->second;
     if (is_new || pending_claims_.contains(participant_id)) continue;
+    if (context_.membership.IsRemote(dialog.owner.id) && now < orphan.detection_time + kRemoteStandbyDelay)
+      continue;
     const std::vector<const NodeRecord*> nodes =
         RankNodesByHash(context_.membership.GetSchedulableNodes(), fmt::to_string(ToInteger(participant_id)));
     if (nodes.empty()) continue;

@@ -25,11 +25,21 @@ EdgeCoverage::EdgeCoverage(const ControllerContext& context)
           {.on_node_added = [this](const NodeRecord& node) { RecordChange(node.identity.id); },
            .on_node_revoked =
                [this](const NodeIdentity& node) {
+                 if (context_.membership.IsRemote(node.id)) return;
+                 revocation_time_ = context_.scheduler.GetNow();
                  silent_edges_.erase(node);
                  HandleDeparture(node.id);
                },
            .on_schedulability_changed =
-               [this](const NodeRecord& node) { HandleDeparture(node.identity.id); }})) {}
+               [this](const NodeRecord& node) { HandleDeparture(node.identity.id); }})),
+      lease_coverage_handler_(context.messenger.RegisterRequestHandler<LeaseCoverageRequest>(
+          [this](const MessageSender&, const LeaseCoverageRequest& request, const auto& responder) {
+            // A node that has just started has not seen the latest revocations, which the others have.
+            const Timestamp end_time =
+                std::max(lease_end_time_, revocation_time_ + kRemoteLeaseDuration + kRemoteTransitAllowance);
+            responder(context_.membership.GetViewVersion() >= request.view_version &&
+                      context_.scheduler.GetNow() >= end_time);
+          })) {}
 
 void EdgeCoverage::RecordChange(NodeId node_id) {
   change_time_ = context_.scheduler.GetNow();
@@ -39,9 +49,9 @@ void EdgeCoverage::RecordChange(NodeId node_id) {
 void EdgeCoverage::HandleDeparture(NodeId node_id) {
   const Timestamp now = context_.scheduler.GetNow();
   RecordChange(node_id);
-  while (!departures_.empty() &&
-         departures_.front().first <= std::min(now - kOrphanedCompositeDuration, coverage_time_))
-    departures_.pop_front();
+  Timestamp min_time = std::min(now - kOrphanedCompositeDuration, edge_coverage_.time);
+  if (context_.membership.GetRemoteNodes() != nullptr) min_time = std::min(min_time, lease_coverage_.time);
+  while (!departures_.empty() && departures_.front().first <= min_time) departures_.pop_front();
   std::erase_if(departures_, [&](const auto& departure) { return departure.second == node_id; });
   departures_.emplace_back(now, node_id);
 }
@@ -66,28 +76,39 @@ bool EdgeCoverage::AreCallsMoving() const {
   return context_.scheduler.GetNow() - change_time_ < kFirstReportDelay;
 }
 
-void EdgeCoverage::RequestCoverage() {
-  if (pending_response_count_ > 0) return;
+template <typename Request>
+void EdgeCoverage::RequestCoverage(Coverage& coverage) {
+  if (coverage.pending_response_count > 0) return;
   const std::vector<NodeRecord>& nodes = context_.membership.GetLiveNodes();
-  pending_response_count_ = nodes.size();
-  is_round_confirmed_ = true;
+  coverage.pending_response_count = nodes.size();
+  coverage.is_round_confirmed = true;
   // The view can change again within the current microsecond.
-  const auto handle_response = [this,
+  const auto handle_response = [&coverage,
                                 time = context_.scheduler.GetNow() - 1us](const Result<bool>& response) {
-    is_round_confirmed_ &= response.IsOk() && *response;
-    if (--pending_response_count_ == 0 && is_round_confirmed_) coverage_time_ = time;
+    coverage.is_round_confirmed &= response.IsOk() && *response;
+    if (--coverage.pending_response_count == 0 && coverage.is_round_confirmed) coverage.time = time;
   };
   for (const NodeRecord& node : nodes) {
-    context_.messenger.Call(node.identity.id, EdgeCoverageRequest{context_.membership.GetViewVersion()},
-                            kCoverageTimeout, guard_.Bind(handle_response));
+    context_.messenger.Call(node.identity.id, Request{context_.membership.GetViewVersion()}, kCoverageTimeout,
+                            guard_.Bind(handle_response));
   }
+}
+
+bool EdgeCoverage::MayHaveUnknownLeases(const CallId& call_id) {
+  if (context_.membership.GetRemoteNodes() == nullptr || !MayHaveMovedSince(call_id, lease_coverage_.time))
+    return false;
+  RequestCoverage<LeaseCoverageRequest>(lease_coverage_);
+  return true;
 }
 
 SettingsOutcome EdgeCoverage::CompleteOutcome(const CallId& call_id, SettingsOutcome outcome,
                                               const CallState* state) {
   // Without a majority of the monitors, an edge that is cut off neither reports nor is revoked.
-  if (MayHaveMovedSince(call_id, coverage_time_)) RequestCoverage();
-  const Timestamp min_time = std::min(context_.scheduler.GetNow() - kTakeoverDuration, coverage_time_);
+  if (MayHaveMovedSince(call_id, edge_coverage_.time)) RequestCoverage<EdgeCoverageRequest>(edge_coverage_);
+  const size_t remote_count =
+      std::erase_if(outcome.unreachable_nodes, std::bind_front(&Membership::IsRemote, &context_.membership));
+  outcome.has_remote_leases = MayHaveUnknownLeases(call_id) || remote_count > 0;
+  const Timestamp min_time = std::min(context_.scheduler.GetNow() - kTakeoverDuration, edge_coverage_.time);
   const bool has_recent_departure =
       !departures_.empty() && context_.scheduler.GetNow() - departures_.back().first < kRecentDepartureAge;
   outcome.may_have_unknown_edges = has_recent_departure || MayHaveMovedSince(call_id, min_time);

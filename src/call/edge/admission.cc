@@ -6,6 +6,7 @@
 #include <set>
 
 #include "call/protocol/controller_link.h"
+#include "cluster/cells/remote_cells.h"
 #include "cluster/membership/cluster_clock.h"
 #include "cluster/membership/membership_keys.h"
 #include "cluster/membership/rendezvous_hash.h"
@@ -58,8 +59,10 @@ Result<Admission> AdmitResumingClient(const ResumeRequest& resume, const KeyRing
                  "resume.token has an unknown format: join again with a join token"};
   }
   Admission& admission = *content;
-  if (GetGeneration(admission.participant.edge_node.incarnation) !=
-      GetGeneration(context.membership.GetSelf().identity.incarnation)) {
+  // Each cell has its own generation. The home refuses the sessions from before its restore.
+  if (!context.membership.IsRemote(admission.participant.edge_node.id) &&
+      GetGeneration(admission.participant.edge_node.incarnation) !=
+          GetGeneration(context.membership.GetSelf().identity.incarnation)) {
     return Error{ErrorCode::kUnauthenticated,
                  "resume.token is from another cluster generation: join again with a new join token"};
   }
@@ -70,6 +73,8 @@ Result<Admission> AdmitResumingClient(const ResumeRequest& resume, const KeyRing
   }
   admission.participant.generation = resume.connection_generation;
   admission.token_expiry_time = expiry_time;
+  if (context.remote_cells != nullptr && admission.home_cell)
+    context.remote_cells->PresumeHome(admission.call_id, *admission.home_cell);
   return std::move(admission);
 }
 
@@ -210,8 +215,10 @@ Result<Admission> AdmitClient(const JoinRequest& join, const KeyRing& token_key,
   return admission;
 }
 
-ResumeInfo CreateResumeInfo(const Admission& admission, std::string_view standby_group,
-                            const KeyRing& token_key, const EdgeContext& context) {
+ResumeInfo CreateResumeInfo(Admission admission, std::string_view standby_group, const KeyRing& token_key,
+                            const EdgeContext& context) {
+  if (context.remote_cells != nullptr)
+    admission.home_cell = context.remote_cells->FindHome(admission.call_id);
   return {CreateResumeToken(AsBytes(ResumeFormat::Encode(admission)), admission.token_expiry_time,
                             token_key.GetCurrentKey()),
           SelectStandbys(context, admission.participant.id, standby_group)};

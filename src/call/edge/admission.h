@@ -5,6 +5,7 @@
 #include "call/edge/edge_context.h"
 #include "call/edge/join_request.h"
 #include "call/protocol/call_state.h"
+#include "cluster/cells/cell_table.h"
 
 namespace ronde {
 
@@ -22,8 +23,11 @@ struct Admission {
   // Of the client's latest token. It is not part of a token's payload.
   WallTime token_expiry_time;
   WallTime join_token_expiry_time;  // Likewise. Not set by a resume.
+  // The call's home when the token was issued, so that a resume needs no directory. Absent in a single cell.
+  std::optional<CellId> home_cell;
 
-  RONDE_SERIALIZE(composite_time_limit, call_id, participant, can_record, can_publish, composite_time_lead)
+  RONDE_SERIALIZE(composite_time_limit, call_id, participant, can_record, can_publish, composite_time_lead,
+                  home_cell)
 };
 
 // A format of release 0.1.0 that contains an Admission.
@@ -68,7 +72,7 @@ Result<Admission> AdmitClient(const JoinRequest& join, const KeyRing& token_key,
 
 // Returns a resume token that expires at `admission.token_expiry_time`, and standby nodes that start with one
 // of each other zone.
-ResumeInfo CreateResumeInfo(const Admission& admission, std::string_view standby_group,
-                            const KeyRing& token_key, const EdgeContext& context);
+ResumeInfo CreateResumeInfo(Admission admission, std::string_view standby_group, const KeyRing& token_key,
+                            const EdgeContext& context);
 
 }  // namespace ronde

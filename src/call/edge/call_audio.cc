@@ -1,6 +1,7 @@
 #include "call/edge/call_audio.h"
 
 #include "call/edge/join_request.h"
+#include "call/edge/remote_speech.h"
 #include "rtc/rtp/rtp_time.h"
 
 namespace ronde {
@@ -25,8 +26,10 @@ CallAudio::CallAudio(const EdgeContext& context, CallId call_id, Callbacks callb
   for (size_t slot_count = kMinSelectedSlots; slot_count <= kMaxAudioReceiveSlots; ++slot_count)
     listener_selectors_.emplace_back(slot_count);
   ApplyState({});
-  if (context.create_speech_sink) speech_sink_ = context.create_speech_sink();
-  if (speech_sink_) speech_sink_->ObserveTrackStatus(callbacks_.on_track_changed);
+  if (!context.create_speech_sink) return;
+  speech_sink_ = context.remote_cells != nullptr ? std::make_unique<SpeechForwarder>(context, call_id_)
+                                                 : context.create_speech_sink();
+  speech_sink_->ObserveTrackStatus(callbacks_.on_track_changed);
 }
 
 void CallAudio::ApplyState(const CallState& state) {

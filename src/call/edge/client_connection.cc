@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "call/protocol/cell_placement.h"
 #include "call/protocol/control_plane_error.h"
 #include "call/protocol/placement_request.h"
 
@@ -108,6 +109,10 @@ Status ClientConnection::Join(const JoinRequest& join) {
   Result<Admission> admission = AdmitClient(join, host_.token_key, context);
   if (!admission) return admission.GetError();
   admission_ = *std::move(admission);
+  if (context.remote_cells != nullptr && !join.resume && !std::exchange(has_cell_placement_, true)) {
+    StartCellPlacement(join);
+    return kOk;
+  }
   if (!join.allows_redirect || join.resume || context.placement != PlacementStrategy::kTogether) {
     const NodeId self = context.membership.GetSelf().identity.id;
     if (!context.membership.IsUnschedulable(self)) return AdmitLoad(join);
@@ -122,6 +127,23 @@ Status ClientConnection::Join(const JoinRequest& join) {
                    {admission_.call_id, context.placement, context.membership.GetSelf().identity.id}, guard_,
                    [this, join](const NodeRecord& node) { HandlePlacement(join, node); });
   return kOk;
+}
+
+void ClientConnection::StartCellPlacement(const JoinRequest& join) {
+  RemoteCells& cells = *host_.context.remote_cells;
+  is_joining_ = true;
+  RequestCellPlacement(cells, admission_.call_id,
+                       join.allows_redirect && host_.context.placement == PlacementStrategy::kTogether,
+                       guard_, [this, join, &cells](const Result<std::optional<CellPlacement>>& placement) {
+                         if (IsClosing()) return;
+                         if (!placement) return CloseWithError(placement.GetError());
+                         if (*placement) return HandlePlacement(join, (*placement)->node);
+                         is_joining_ = false;
+                         // Only the home knows, and a call's first participant is usually in its home.
+                         if (cells.FindHome(admission_.call_id) != cells.GetTable().GetSelf().id)
+                           is_call_running_ = true;
+                         if (const Status status = Join(join); !status) CloseWithError(status.GetError());
+                       });
 }
 
 void ClientConnection::HandlePlacement(JoinRequest join, const NodeRecord& node) {
@@ -175,9 +197,10 @@ Status ClientConnection::PrepareSession(const JoinRequest& join) {
   is_joining_ = true;
   if (join.resume) {
     // A handover can wait for a refusal, which a failover gets only after its answer.
+    const NodeId controller_id = FindCallController(host_.context.membership, admission_.call_id).id;
     host_.context.messenger.Call(
-        SelectController(host_.context.membership, admission_.call_id).id,
-        CheckSessionRequest{admission_.call_id, admission_.participant}, kSessionCheckTimeout,
+        controller_id, CheckSessionRequest{admission_.call_id, admission_.participant},
+        kSessionCheckTimeout + 2 * host_.context.membership.GetRoundTrip(controller_id),
         guard_.Bind([this, join, offer = std::move(offer)](const Result<SessionStatus>& status) {
           is_joining_ = false;
           if (IsClosing()) return;

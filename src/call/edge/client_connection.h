@@ -67,6 +67,8 @@ class ClientConnection {
     std::vector<int> track_indexes;  // Of the join's sources.
   };
 
+  // Resolves the call's home, and redirects the client if another cell of this region serves the call.
+  void StartCellPlacement(const JoinRequest& join);
   void HandlePlacement(JoinRequest join, const NodeRecord& node);
   Status AdmitLoad(const JoinRequest& join);
   // Answers the offer, and has a new participant's join committed.
@@ -83,6 +85,7 @@ class ClientConnection {
   const Host& host_;
   Admission admission_;
   bool is_joining_ = false;
+  bool has_cell_placement_ = false;
   // Known once the controller has been asked.
   std::optional<bool> is_call_running_;
   Timestamp join_time_;

@@ -35,7 +35,8 @@ EdgeCall::EdgeCall(const EdgeContext& context, const CallId& call_id)
            std::bind_front(&EdgeCall::ApplySettings, this),
            std::bind_front(&EdgeCall::HandleAcknowledgement, this),
            std::bind_front(&EdgeCall::HandleAcceptance, this),
-           [this] { return pause_detector_.FindPauseStart(context_.scheduler.GetNow()).has_value(); }}),
+           [this] { return pause_detector_.FindPauseStart(context_.scheduler.GetNow()).has_value(); },
+           std::bind_front(&EdgeCall::HandleInterruption, this)}),
       audio_(
           context, call_id,
           {[this](ParticipantId participant_id) {
@@ -99,7 +100,7 @@ void EdgeCall::HandleAcceptance(const ConnectionGenerations& generations) {
 
 bool EdgeCall::IsAdmitted(const Participant& participant) const {
   const LocalParticipant* local = FindGeneration(participant.id, participant.generation);
-  return local != nullptr && local->is_admitted && !local->is_superseded;
+  return local != nullptr && local->is_admitted && !local->is_superseded && !controller_link_.IsInterrupted();
 }
 
 bool EdgeCall::CanRenewToken(const Participant& participant) const {
@@ -205,6 +206,16 @@ void EdgeCall::HandleAcknowledgement() {
   pause_detector_.RecordActivity(acknowledgement_time_);
 }
 
+void EdgeCall::HandleInterruption() {
+  context_.counters.Increment("edge_interrupted_calls");
+  spdlog::warn("call_id={} is interrupted: its home has granted no lease for {} ms", call_id_,
+               ToMilliseconds(kRemoteLeaseDuration));
+  for (auto& [participant_id, local] : participants_) {
+    local.is_accepted = local.is_admitted = false;
+    if (local.member != nullptr) local.member->HandleInterruption();
+  }
+}
+
 void EdgeCall::SampleQuality() {
   pause_detector_.RecordActivity(context_.scheduler.GetNow());
   if (context_.scheduler.GetNow() < next_sample_time_) return;
@@ -288,6 +299,7 @@ void EdgeCall::HandleLeaseRenewal() {
 
 // A node whose lease returns was not revoked, so no removal was confirmed without it.
 void EdgeCall::DeliverData(const DataMessage& message) {
+  if (controller_link_.IsInterrupted()) return context_.counters.Increment("edge_dropped_data_messages");
   if (!held_messages_.empty() || !CheckRecentLease(context_.membership, context_.scheduler.GetNow())) {
     if (held_messages_.size() == kMaxHeldMessageCount)
       return context_.counters.Increment("edge_dropped_data_messages");

@@ -27,6 +27,8 @@ class EdgeCall {
     virtual ~Member() = default;
     // The result of `IsAdmitted` has become true.
     virtual void HandleAdmission() = 0;
+    // The edge has no lease from the call's home, so `IsAdmitted` is false until the next `HandleAdmission`.
+    virtual void HandleInterruption() = 0;
     virtual void HandleMediaChange() = 0;
     virtual void HandleCallOverview(const Broadcast<CallOverview>& overview) = 0;
     // A newer connection of the participant or of its identity exists.
@@ -151,6 +153,7 @@ class EdgeCall {
   void RemoveSuperseded(ParticipantId participant_id, uint32_t generation);
   void ApplySettings();
   void HandleAcknowledgement();
+  void HandleInterruption();
   void PrefetchSpeaker(ParticipantId participant_id);
   void BroadcastOverview();
   void BroadcastParticipantList();

@@ -10,6 +10,7 @@ namespace ronde {
 
 class CallHistory;
 class WorkerPool;
+class RemoteCells;
 
 // The services of one incarnation that the edge uses. They outlive it.
 struct EdgeContext {
@@ -25,6 +26,7 @@ struct EdgeContext {
   std::function<std::unique_ptr<SpeechSink>()> create_speech_sink;
   // For real codecs. Without it, a static screen gets no still picture.
   WorkerPool* codec_pool = nullptr;
+  RemoteCells* remote_cells = nullptr;  // Null unless the cell is part of a deployment.
 };
 
 }  // namespace ronde

@@ -57,9 +57,21 @@ EdgeService::EdgeService(const EdgeContext& context, OverloadControl& overload, 
           [this](const MessageSender&, const QueryOrphanedCallRequest& request, const auto& responder) {
             responder(GetCalls().contains(request.call_id) && GetCall(request.call_id).IsOrphaned());
           })),
-      membership_observer_(
-          context.membership.AddObserver({.on_lease_changed = [this](bool) { CheckIsolation(); },
-                                          .on_view_changed = [this] { HandleMembershipChange(); }})) {
+      membership_observer_(context.membership.AddObserver(
+          {.on_lease_changed = [this](bool) { CheckIsolation(); },
+           .on_view_changed = [this] { HandleMembershipChange(); },
+           .on_remote_controller_changed =
+               [this](const CallId& call_id) {
+                 if (const auto call = calls_.find(call_id); call != calls_.end())
+                   call->second.HandleMembershipChange();
+               }})),
+      remote_settings_handler_(context.messenger.RegisterHandler<RemoteSettingsUpdate>(
+          [this](const MessageSender&, const RemoteSettingsUpdate& update) {
+            const auto call = calls_.find(update.call_id);
+            if (call != calls_.end()) call->second.GetControllerLink().ApplySettings(update.settings);
+          })) {
+  if (context.remote_cells != nullptr && context.create_speech_sink)
+    remote_speech_receiver_.emplace(context_);
   overload.SetSheddingObserver([this] { ShedVideo(); });
   maintenance_timer_.StartPeriodic(kMaintenanceInterval);
 }

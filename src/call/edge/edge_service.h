@@ -5,6 +5,7 @@
 
 #include "call/edge/call_migrator.h"
 #include "call/edge/client_connection.h"
+#include "call/edge/remote_speech.h"
 
 namespace ronde {
 
@@ -50,6 +51,8 @@ class EdgeService {
   Registration presence_handler_;
   Registration orphaned_call_handler_;
   Registration membership_observer_;
+  Registration remote_settings_handler_;
+  std::optional<RemoteSpeechReceiver> remote_speech_receiver_;
 };
 
 }  // namespace ronde

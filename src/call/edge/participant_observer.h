@@ -49,6 +49,8 @@ class ParticipantObserver {
   virtual void HandleCallOverview(const Broadcast<CallOverview>& /*overview*/) {}
   virtual void HandleParticipantList(const Broadcast<ParticipantList>& /*list*/) {}
   virtual void HandleData(const Broadcast<DataMessage>& /*message*/) {}
+  // The node cannot reach the call's home in another cell, and passes no media until it can again.
+  virtual void HandleInterruption(bool /*is_interrupted*/) {}
   virtual void HandleMutedKinds(const std::set<SourceKind>& /*kinds*/) {}
 
   // `slots` has the receive slots that are in use.

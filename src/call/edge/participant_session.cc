@@ -90,6 +90,7 @@ void ParticipantSession::Start() {
   if (!muted_kinds_.empty()) observer_.HandleMutedKinds(muted_kinds_);
   needs_unmute_notice_ = participant_.generation > 1 && muted_kinds_.empty();
   if (is_member_ && call_.IsAdmitted(participant_)) GrantAccess();
+  if (is_member_ && call_.GetControllerLink().IsInterrupted()) HandleInterruption();
 }
 
 void ParticipantSession::AnnounceSources() {
@@ -141,7 +142,7 @@ Status ParticipantSession::CheckAccess() const {
 }
 
 void ParticipantSession::RunWhenAdmitted(std::function<void(const Status&)> request) {
-  if (access_ != Access::kPending) return request(CheckAccess());
+  if (access_ != Access::kPending || is_interrupted_) return request(CheckAccess());
   if (waiting_requests_.size() == kMaxWaitingRequestCount)
     return request(Error{ErrorCode::kUnavailable, "the call's controller has not answered yet"});
   waiting_requests_.push_back(std::move(request));
@@ -153,8 +154,19 @@ void ParticipantSession::HandleAdmission() {
   egress_->UpdateSlots();
 }
 
+void ParticipantSession::HandleInterruption() {
+  if (access_ == Access::kEvicted || std::exchange(is_interrupted_, true)) return;
+  access_ = Access::kPending;
+  audio_listener_ = {};
+  egress_->SetBlocked(true);
+  egress_->UpdateSlots();
+  observer_.HandleInterruption(true);
+  for (const auto& request : std::exchange(waiting_requests_, {})) request(CheckAccess());
+}
+
 void ParticipantSession::GrantAccess() {
   access_ = Access::kAdmitted;
+  if (std::exchange(is_interrupted_, false)) observer_.HandleInterruption(false);
   callbacks_.on_admitted();
   if (participant_.needs_participant_list && call_.GetParticipantList())
     observer_.HandleParticipantList(*call_.GetParticipantList());
@@ -273,7 +285,8 @@ void ParticipantSession::HandleFrame(const ReceivedFrame& received) {
   received.frame->participant_id = participant_.id;
   received.frame->position.generation = participant_.generation;
   // An isolated node cannot learn of a removal or a mute, which the cluster confirms without it.
-  if (DetectIsolation() || is_handover_pending_ || access_ == Access::kEvicted) {
+  if (DetectIsolation() || call_.GetControllerLink().IsInterrupted() || is_handover_pending_ ||
+      access_ == Access::kEvicted) {
     if (source.video_ingress)
       source.video_ingress->HandleUnpublishedFrame(received.layer_index, *received.frame);
     if (source.audio_ingress && !is_handover_pending_ && access_ == Access::kAdmitted)

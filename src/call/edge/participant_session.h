@@ -82,6 +82,7 @@ class ParticipantSession final : private EdgeCall::Member {
   };
 
   void HandleAdmission() override;
+  void HandleInterruption() override;
   void HandleMediaChange() override { egress_->UpdateSlots(); }
   void HandleCallOverview(const Broadcast<CallOverview>& overview) override;
   void HandleSuperseded() override;
@@ -124,6 +125,7 @@ class ParticipantSession final : private EdgeCall::Member {
   bool is_member_ = false;
   // Nothing of the call passes in either direction before the admission, or after an eviction.
   enum class Access : uint8_t { kPending, kAdmitted, kEvicted } access_ = Access::kPending;
+  bool is_interrupted_ = false;
   bool is_connected_ = false;
   bool has_left_ = false;
   std::optional<TimeDelta> leave_age_;

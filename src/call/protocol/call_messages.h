@@ -5,6 +5,7 @@
 #include <variant>
 
 #include "call/protocol/call_settings.h"
+#include "call/protocol/remote_lease.h"
 #include "cluster/membership/message.h"
 #include "media/model/recording_sink.h"
 
@@ -24,8 +25,9 @@ struct EdgeReportResponse {
   // Connections that must wait: a handover of a participant whose current edge may not have reported yet, and
   // a session whose return must be committed first.
   ConnectionGenerations deferred_generations;
+  RemoteLeaseGrant lease = RemoteLeaseGrant::kNone;  // Only for an edge of another cell.
 
-  RONDE_SERIALIZE(state, superseded_generations, settings, deferred_generations)
+  RONDE_SERIALIZE(state, superseded_generations, settings, deferred_generations, lease)
 };
 
 // Everything that one edge node knows about a call. Sent on each change and each second.

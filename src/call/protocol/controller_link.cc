@@ -3,7 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include "base/failover_budget.h"
+#include "cluster/cells/call_directory.h"
 #include "cluster/membership/rendezvous_hash.h"
+#include "cluster/transport/round_trip_estimator.h"
 
 namespace ronde {
 namespace {
@@ -18,10 +20,31 @@ constexpr TimeDelta kSpacingPerParticipant = 200us;
 // A deferred connection waits for one commit, or for the report of another edge.
 constexpr TimeDelta kDeferralRetryDelay = 100ms;
 
+// The lease outlasts the failover of the controller: its revocation, the view's transfer, a handshake and a
+// report.
+static_assert(kRemoteReportInterval + kSilenceTimeout + kHeartbeatInterval + 3 * kMaxRemoteRoundTrip +
+                  kTakeoverAllowance <=
+              kRemoteLeaseDuration);
+// The clients of an edge that is cut off are told in time.
+static_assert(kRemoteLeaseDuration + kMaxRemoteRoundTrip <= kFailoverDeadline);
+
 }  // namespace
 
 NodeIdentity SelectController(const Membership& membership, const CallId& call_id) {
   return SelectNodeByHash(membership.GetSchedulableNodes(), call_id)->identity;
+}
+
+NodeIdentity FindCallController(const Membership& membership, const CallId& call_id) {
+  RemoteNodes* remote_nodes = membership.GetRemoteNodes();
+  const std::optional<NodeIdentity> controller =
+      remote_nodes != nullptr ? remote_nodes->FindRemoteController(call_id) : std::nullopt;
+  return controller ? *controller : SelectController(membership, call_id);
+}
+
+bool HandleWrongHome(const Membership& membership, const CallId& call_id, const Error& error) {
+  if (membership.GetRemoteNodes() == nullptr || !IsWrongHome(error)) return false;
+  membership.GetRemoteNodes()->RefreshHome(call_id);
+  return true;
 }
 
 Status CheckRecentLease(const Membership& membership, Timestamp now) {
@@ -39,7 +62,7 @@ ControllerLink::ControllerLink(CallId call_id, Scheduler& scheduler, Messenger& 
       messenger_(messenger),
       membership_(membership),
       callbacks_(std::move(callbacks)),
-      controller_(SelectController(membership, call_id_)),
+      controller_(FindCallController(membership, call_id_)),
       retry_backoff_(kRetryBackoff),
       report_timer_(scheduler, [this] { SendReport(); }) {}
 
@@ -49,7 +72,7 @@ void ControllerLink::ScheduleReport() {
 }
 
 void ControllerLink::HandleMembershipChange() {
-  const NodeIdentity controller = SelectController(membership_, call_id_);
+  const NodeIdentity controller = FindCallController(membership_, call_id_);
   if (controller == controller_) return;
   controller_ = controller;
   guard_.CancelCallbacks();
@@ -83,11 +106,21 @@ void ControllerLink::SendReport() {
   // The report would continue a recorded meeting whose participants are gone.
   if (state_.recording_id && callbacks_.is_catching_up())
     return report_timer_.StartAfter(kRetryBackoff.initial_delay);
-  const Timestamp now = scheduler_.GetNow();
+  // Keeps the home in use, and repeats a lookup that has failed.
+  if (membership_.GetRemoteNodes() != nullptr && FindCallController(membership_, call_id_) != controller_)
+    return HandleMembershipChange();
+  const Timestamp now = report_time_ = scheduler_.GetNow();
   EdgeReport report{call_id_, now};
   callbacks_.fill_report(report);
   has_participants_ = !report.participants.empty() || !report.pending_handovers.empty();
   is_tracked_ &= has_participants_;
+  if (!has_participants_) {
+    lease_end_time_.reset();
+    has_lease_ = false;
+    lease_timer_.Stop();
+  } else if (!lease_end_time_ && membership_.IsRemote(controller_.id)) {
+    lease_timer_.StartAt(lease_end_time_.emplace(now + kRemoteLeaseDuration));
+  }
   reported_generations_ = report.pending_handovers;
   for (const Participant& participant : report.participants)
     reported_generations_.emplace_back(participant.id, participant.generation);
@@ -106,15 +139,38 @@ void ControllerLink::SendReport() {
       guard_.Bind([this](Result<EdgeReportResponse> response) { HandleResponse(std::move(response)); }));
 }
 
+bool ControllerLink::ApplyGrant(RemoteLeaseGrant grant) {
+  if (IsInterrupted() && lease_timer_.IsRunning()) HandleLeaseEnd();
+  const Timestamp end_time = report_time_ + kRemoteLeaseDuration;
+  if (has_participants_ && end_time > scheduler_.GetNow() &&
+      (grant == RemoteLeaseGrant::kFull || (grant == RemoteLeaseGrant::kExtension && has_lease_))) {
+    has_lease_ = true;
+    lease_timer_.StartAt(lease_end_time_.emplace(end_time));
+  }
+  // Only a grant shows that the controller's verdicts are current.
+  return has_lease_ && grant != RemoteLeaseGrant::kNone;
+}
+
+void ControllerLink::HandleLeaseEnd() {
+  lease_timer_.Stop();
+  has_lease_ = is_tracked_ = false;
+  callbacks_.on_interrupted();
+}
+
 void ControllerLink::HandleResponse(Result<EdgeReportResponse> response) {
   is_in_flight_ = false;
   is_attached_ = response.IsOk();
   if (!response) {
+    // The call may have a new home.
+    if (!HandleWrongHome(membership_, call_id_, response.GetError()) && IsInterrupted())
+      membership_.GetRemoteNodes()->RefreshHome(call_id_);
     earliest_report_time_ = scheduler_.GetNow() + retry_backoff_.TakeDelay(scheduler_);
     return ScheduleReport();
   }
   retry_backoff_.Reset();
-  report_timer_.StartAfter(kRefreshInterval);
+  const bool is_remote = membership_.IsRemote(controller_.id);
+  is_remote&& has_participants_ ? report_timer_.StartAt(report_time_ + kRemoteReportInterval)
+                                : report_timer_.StartAfter(kRefreshInterval);
   if (has_changes_) ScheduleReport();
   if (!response->deferred_generations.empty())
     report_timer_.StartNoLaterThan(scheduler_.GetNow() + kDeferralRetryDelay);
@@ -123,6 +179,11 @@ void ControllerLink::HandleResponse(Result<EdgeReportResponse> response) {
   if (response->state) HandleState(*std::move(response->state));
   for (const auto& [participant_id, generation] : response->superseded_generations) {
     callbacks_.on_superseded(participant_id, generation);
+  }
+  if (is_remote && !ApplyGrant(response->lease)) return;
+  if (!is_remote && std::exchange(lease_end_time_, std::nullopt)) {
+    has_lease_ = false;
+    lease_timer_.Stop();
   }
   // A controller forgets an edge whose connections it has all refused.
   is_tracked_ = std::ranges::any_of(reported_generations_, [&](const auto& connection) {

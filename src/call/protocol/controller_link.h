@@ -6,11 +6,19 @@
 #include "base/io/timer.h"
 #include "call/protocol/call_messages.h"
 #include "cluster/membership/messenger.h"
+#include "cluster/membership/remote_nodes.h"
 
 namespace ronde {
 
 // Returns the node that controls `call_id` in this node's view of the cluster.
 NodeIdentity SelectController(const Membership& membership, const CallId& call_id);
+
+// Likewise in the call's home, which may be another cell. Returns kUnknownController during a lookup, after
+// which `on_remote_controller_changed` follows.
+NodeIdentity FindCallController(const Membership& membership, const CallId& call_id);
+// Call with the error of a request to that controller. Returns true if the call's home is being resolved
+// again.
+bool HandleWrongHome(const Membership& membership, const CallId& call_id, const Error& error);
 
 // Fails if this node's lease ended so long ago that the cluster may have revoked it, and confirmed a removal
 // without it.
@@ -33,6 +41,8 @@ class ControllerLink {
     std::function<void(const ConnectionGenerations&)> on_accepted = [](const ConnectionGenerations&) {};
     // Returns true while the node may not have read the leaves and losses of a pause.
     std::function<bool()> is_catching_up = [] { return false; };
+    // `IsInterrupted` has become true. Connections must be accepted again.
+    std::function<void()> on_interrupted = [] {};
   };
 
   ControllerLink(CallId call_id, Scheduler& scheduler, Messenger& messenger, Membership& membership,
@@ -44,7 +54,10 @@ class ControllerLink {
   bool IsSynchronized() const { return !has_changes_ && !is_in_flight_; }
   bool IsAttached() const { return is_attached_; }
   // True if no change of the settings is confirmed without this edge, unless its node is revoked.
-  bool IsTracked() const { return is_tracked_; }
+  bool IsTracked() const { return is_tracked_ && !IsInterrupted(); }
+  // True if the call's home is another cell, and this edge's lease has ended or was never granted in time. It
+  // reads the clock, so it is right after a pause too.
+  bool IsInterrupted() const { return lease_end_time_ && *lease_end_time_ <= scheduler_.GetNow(); }
   bool HasRecordedParticipants(const std::string& recording_id) const {
     return has_participants_ && state_.recording_id == recording_id;
   }
@@ -62,6 +75,9 @@ class ControllerLink {
  private:
   void SendReport();
   void HandleResponse(Result<EdgeReportResponse> response);
+  // Returns whether the lease is running.
+  bool ApplyGrant(RemoteLeaseGrant grant);
+  void HandleLeaseEnd();
 
   const CallId call_id_;
   Scheduler& scheduler_;
@@ -80,8 +96,14 @@ class ControllerLink {
   // The controller has acknowledged a report, and so has the previous controller's state.
   bool is_attached_ = false;
   Timestamp earliest_report_time_;
+  Timestamp report_time_;
+  // Set from the first report with participants to another cell until a report without. It is a lease only
+  // with `has_lease_`, and before that the time at which the clients are told.
+  std::optional<Timestamp> lease_end_time_;
+  bool has_lease_ = false;
   Backoff retry_backoff_;
   Timer report_timer_;
+  Timer lease_timer_{scheduler_, [this] { HandleLeaseEnd(); }, Timer::Priority::kUrgent};
   CallbackGuard guard_;
 };
 

@@ -59,8 +59,10 @@ struct SettingsOutcome {
   bool may_have_unknown_edges = false;
   // The nodes of the call's composites, which must confirm too.
   std::vector<NodeId> composite_nodes;
+  // An edge of another cell has not confirmed them, and its lease may be running.
+  bool has_remote_leases = false;
 
-  RONDE_SERIALIZE(unreachable_nodes, may_have_unknown_edges, composite_nodes)
+  RONDE_SERIALIZE(unreachable_nodes, may_have_unknown_edges, composite_nodes, has_remote_leases)
 };
 
 // The response is true if the receiver has `view_version`, and has reported each of its calls that the sender

@@ -4,6 +4,7 @@
 
 #include "call/protocol/control_plane_error.h"
 #include "call/protocol/controller_link.h"
+#include "cluster/cells/call_directory.h"
 
 namespace ronde {
 namespace {
@@ -29,7 +30,9 @@ SessionLink::SessionLink(CallId call_id, Scheduler& scheduler, Messenger& messen
 
 Registration SessionLink::CommitJoin(NewSession session, TimeDelta timeout, JoinCallback callback) {
   const uint64_t join_number = next_join_number_++;
-  joins_[join_number] = {{call_id_, std::move(session)}, scheduler_.GetNow() + timeout, std::move(callback)};
+  const TimeDelta round_trip = membership_.GetRoundTrip(FindCallController(membership_, call_id_).id);
+  joins_[join_number] = {
+      {call_id_, std::move(session)}, scheduler_.GetNow() + timeout + round_trip, std::move(callback)};
   SendJoin(join_number);
   return Registration(guard_.Bind([this, join_number] { CancelJoin(join_number); }));
 }
@@ -39,14 +42,14 @@ void SessionLink::SendJoin(uint64_t join_number) {
   if (entry == joins_.end()) return;
   JoinCallRequest& request = entry->second.request;
   const TimeDelta timeout = std::max(entry->second.deadline - scheduler_.GetNow(), TimeDelta());
-  request.timeout = timeout - kResponseAllowance;
+  request.controller = FindCallController(membership_, call_id_);
+  request.timeout = timeout - kResponseAllowance - membership_.GetRoundTrip(request.controller.id);
   request.departures.clear();
   for (const Leave& leave : leaves_) {
     if (leave.identity == request.session.participant.identity &&
         request.departures.size() < kMaxLeavesPerRequest)
       request.departures.push_back(DescribeLeave(leave));
   }
-  request.controller = SelectController(membership_, call_id_);
   messenger_.Call(request.controller.id, request, timeout,
                   guard_.Bind(std::bind_front(&SessionLink::HandleJoinResponse, this, join_number)));
 }
@@ -55,7 +58,8 @@ void SessionLink::HandleJoinResponse(uint64_t join_number, const Result<JoinOutc
   const auto entry = joins_.find(join_number);
   if (entry == joins_.end()) return;
   if (outcome ||
-      (outcome.GetError().code != ErrorCode::kUnavailable && outcome.GetError().code != ErrorCode::kTimeout))
+      (!HandleWrongHome(membership_, call_id_, outcome.GetError()) &&
+       outcome.GetError().code != ErrorCode::kUnavailable && outcome.GetError().code != ErrorCode::kTimeout))
     return joins_.extract(entry).mapped().callback(outcome);
   const Timestamp retry_time = scheduler_.GetNow() + kJoinRetryDelay;
   if (retry_time + kResponseAllowance < entry->second.deadline) {
@@ -65,7 +69,7 @@ void SessionLink::HandleJoinResponse(uint64_t join_number, const Result<JoinOutc
   const JoinCallback callback = std::move(entry->second.callback);
   CancelJoin(join_number);
   const Error& error = outcome.GetError();
-  callback(error.cause.empty()
+  callback(error.cause.empty() || IsWrongHome(error)
                ? MakeControlPlaneError(fmt::format(
                      "the controller of call_id={} has not committed the join: {}", call_id_, error.message))
                : error);
@@ -102,12 +106,13 @@ void SessionLink::SendLeaves() {
   for (size_t index = 0; index < std::min(leaves_.size(), kMaxLeavesPerRequest); ++index)
     request.departures.push_back(DescribeLeave(leaves_[index]));
   is_leave_in_flight_ = true;
-  const NodeIdentity controller = SelectController(membership_, call_id_);
+  const NodeIdentity controller = FindCallController(membership_, call_id_);
   messenger_.Call(
       controller.id, request, kControlLaneLifetime,
       guard_.Bind([this, controller, count = std::ssize(request.departures)](const Status& status) {
         is_leave_in_flight_ = false;
-        if (!status && SelectController(membership_, call_id_) != controller) return SendLeaves();
+        if (!status) HandleWrongHome(membership_, call_id_, status.GetError());
+        if (!status && FindCallController(membership_, call_id_) != controller) return SendLeaves();
         if (!status) return leave_timer_.StartAfter(leave_backoff_.TakeDelay(scheduler_));
         leave_backoff_.Reset();
         leaves_.erase(leaves_.begin(), leaves_.begin() + count);

@@ -174,6 +174,11 @@ std::string FormatLateTiles(std::span<const SourceId> sources) {
 
 std::string FormatRedirect(std::string_view url) { return FormatMessage("redirect", {{"url", url}}); }
 
+std::string FormatInterruption(bool is_interrupted) {
+  return is_interrupted ? FormatMessage("interrupted", {{"reason", "home_unreachable"}})
+                        : FormatMessage("restored", {});
+}
+
 std::string FormatReconnect(std::string_view reason) {
   return FormatMessage("reconnect", {{"reason", reason}});
 }

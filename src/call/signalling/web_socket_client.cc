@@ -42,6 +42,7 @@ class WebSocketClient final : public ClientObserver {
   void HandleData(const Broadcast<DataMessage>& message) override {
     SendMessage(message.GetEncoding(FormatData));
   }
+  void HandleInterruption(bool is_interrupted) override { SendMessage(FormatInterruption(is_interrupted)); }
   void HandleMutedKinds(const std::set<SourceKind>& kinds) override { SendMessage(FormatMuted(kinds)); }
   void HandleSlots(std::span<const ReceiveSlotAssignment> slots) override { SendMessage(FormatSlots(slots)); }
   void HandleSlotTiming(const ReceiveSlotTiming& timing) override { SendMessage(FormatSlotTiming(timing)); }

@@ -1,6 +1,7 @@
 #include "cluster/membership/membership.h"
 
 #include "cluster/membership/membership_keys.h"
+#include "cluster/membership/remote_nodes.h"
 #include "cluster/membership/rendezvous_hash.h"
 
 namespace ronde {
@@ -48,7 +49,16 @@ void Membership::UpdateSchedulableNodes() {
     std::ranges::copy_if(GetLiveNodes(), std::back_inserter(schedulable_nodes_), &NodeRecord::IsSchedulable);
 }
 
+bool Membership::IsRemote(NodeId node_id) const {
+  return remote_nodes_ != nullptr && remote_nodes_->IsRemote(node_id);
+}
+
+TimeDelta Membership::GetRoundTrip(NodeId node_id) const {
+  return remote_nodes_ != nullptr ? remote_nodes_->GetRoundTrip(node_id) : 0us;
+}
+
 bool Membership::IsLive(const NodeIdentity& node) const {
+  if (IsRemote(node.id)) return remote_nodes_->IsLive(node);
   const NodeRecord* record = FindNode(node.id);
   return record != nullptr && record->identity == node;
 }
@@ -84,6 +94,14 @@ void Membership::NotifyNodeAdded(const NodeRecord& node) {
 void Membership::NotifyNodeRevoked(const NodeIdentity& node) {
   UpdateSchedulableNodes();
   NotifyObservers(&MembershipObserver::on_node_revoked, node);
+}
+
+void Membership::NotifyRemoteNodeRevoked(const NodeIdentity& node) {
+  NotifyObservers(&MembershipObserver::on_node_revoked, node);
+}
+
+void Membership::NotifyRemoteControllerChanged(const CallId& call_id) {
+  NotifyObservers(&MembershipObserver::on_remote_controller_changed, call_id);
 }
 
 void Membership::NotifyViewChanged() {

@@ -13,6 +13,8 @@
 
 namespace ronde {
 
+class RemoteNodes;
+
 // Any callback may be null. A callback may add and remove observers, but not destroy the Membership.
 struct MembershipObserver {
   // Called after the view has changed. A restart is a revocation followed by an addition.
@@ -24,6 +26,8 @@ struct MembershipObserver {
   // Once after a set of the changes above, for work that grows with the cluster. A zone loss is one or two
   // sets.
   std::function<void()> on_view_changed;
+  // The result of `RemoteNodes::FindRemoteController` has changed.
+  std::function<void(const CallId&)> on_remote_controller_changed;
 };
 
 // One incarnation's view of the cluster. The view lags behind the metadata store, so an incarnation that
@@ -39,8 +43,9 @@ class Membership {
   const std::vector<NodeRecord>& GetSchedulableNodes() const;
   // True if the node is draining or detached, and another one can take its work.
   bool IsUnschedulable(NodeId node_id) const;
-  // Returns null if the node has no live incarnation.
+  // Returns null if the node has no live incarnation in this cell.
   const NodeRecord* FindNode(NodeId node_id) const;
+  // These two, and `on_node_revoked`, also cover the nodes of other cells that are in use.
   bool IsLive(const NodeIdentity& node) const;
   virtual bool IsRevoked(const NodeIdentity& node) const = 0;
 
@@ -85,6 +90,16 @@ class Membership {
   // participant count is within an eighth.
   virtual NodeLoad GetLoad(NodeId node_id) const = 0;
 
+  // Null unless the cell is part of a deployment.
+  RemoteNodes* GetRemoteNodes() const { return remote_nodes_; }
+  bool IsRemote(NodeId node_id) const;
+  // Zero inside the cell. A timeout for a first request to the node should grow by twice this.
+  TimeDelta GetRoundTrip(NodeId node_id) const;
+  // For the implementation of RemoteNodes.
+  void SetRemoteNodes(RemoteNodes* remote_nodes) { remote_nodes_ = remote_nodes; }
+  void NotifyRemoteNodeRevoked(const NodeIdentity& node);
+  void NotifyRemoteControllerChanged(const CallId& call_id);
+
   // The registration may outlive this object.
   Registration AddObserver(MembershipObserver observer);
 
@@ -106,6 +121,7 @@ class Membership {
 
   const std::shared_ptr<ObserverMap> observers_ = std::make_shared<ObserverMap>();
   std::optional<RestoreRecord> restore_;
+  RemoteNodes* remote_nodes_ = nullptr;
   uint64_t next_observer_id_ = 0;
   bool has_view_changed_ = false;
   // Empty if every node is schedulable, or none is.

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/membership/membership_keys.h"
+#include "cluster/membership/remote_nodes.h"
 
 namespace ronde {
 
@@ -133,7 +134,9 @@ const NodeRecord& MembershipAgent::GetSelf() const { return config_.self; }
 
 const std::vector<NodeRecord>& MembershipAgent::GetLiveNodes() const { return directory_.GetNodes(); }
 
-bool MembershipAgent::IsRevoked(const NodeIdentity& node) const { return directory_.IsRevoked(node); }
+bool MembershipAgent::IsRevoked(const NodeIdentity& node) const {
+  return IsRemote(node.id) ? GetRemoteNodes()->IsRevoked(node) : directory_.IsRevoked(node);
+}
 
 bool MembershipAgent::HasLease() const { return scheduler_.GetNow() < GetLeaseExpiryTime(); }
 

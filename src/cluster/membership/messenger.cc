@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "cluster/membership/remote_nodes.h"
 #include "cluster/transport/peer_transport.h"
 
 // A message is: kind:8 type_id:32 sender_node_id:32 sender_incarnation:64 [call_id:64] body
@@ -18,6 +19,8 @@ constexpr size_t kDetoursPerRound = 3;
 constexpr size_t kMaxDetourCandidates = 12;
 // Gives the nodes two rounds to answer first.
 constexpr int kFirstFallbackRound = 2;
+// For one remote node, whose lookup takes a round trip to a local monitor.
+constexpr size_t kMaxUnresolvedMessageCount = 256;
 
 void AppendCandidates(const std::vector<SocketAddress>& candidates, size_t search_round,
                       std::vector<SocketAddress>& output) {
@@ -92,6 +95,8 @@ std::optional<MessageSender> Messenger::ResolveNode(NodeId node_id) const {
   if (!membership_) return std::nullopt;
   const NodeIdentity& self = membership_->GetSelf().identity;
   if (node_id == self.id) return MessageSender{self, local_address_};
+  if (bool is_pending = false; membership_->IsRemote(node_id))
+    return membership_->GetRemoteNodes()->ResolveNode(node_id, is_pending);
   const NodeRecord* listed = membership_->FindNode(node_id);
   const auto unlisted = unlisted_nodes_.find(node_id);
   if (unlisted != unlisted_nodes_.end() && !membership_->IsRevoked(unlisted->second) &&
@@ -106,7 +111,8 @@ std::optional<MessageSender> Messenger::ResolveNode(NodeId node_id) const {
 std::vector<SocketAddress> Messenger::SelectDetours(const SocketAddress& peer, int search_round) const {
   if (!membership_) return {};
   const std::vector<NodeRecord>& nodes = membership_->GetLiveNodes();
-  if (std::ranges::find(nodes, peer, &NodeRecord::peer_address) == nodes.end()) return {};
+  const bool is_remote = FindRoundTrip(peer).has_value();
+  if (!is_remote && std::ranges::find(nodes, peer, &NodeRecord::peer_address) == nodes.end()) return {};
   const size_t self_index =
       std::ranges::find(nodes, local_address_, &NodeRecord::peer_address) - nodes.begin();
   std::vector<SocketAddress> candidates;
@@ -116,7 +122,7 @@ std::vector<SocketAddress> Messenger::SelectDetours(const SocketAddress& peer, i
   }
   std::vector<SocketAddress> detours;
   AppendCandidates(candidates, search_round, detours);
-  if (search_round >= kFirstFallbackRound)
+  if (!is_remote && search_round >= kFirstFallbackRound)
     AppendCandidates(fallback_detours_, search_round + self_index, detours);
   return detours;
 }
@@ -130,7 +136,50 @@ void Messenger::LimitForwarding(size_t max_bytes_per_second) {
   transport_->LimitForwarding(max_bytes_per_second);
 }
 
+void Messenger::MarkAsRemote(const SocketAddress& address) { transport_->MarkAsRemote(address); }
+
+std::optional<TimeDelta> Messenger::FindRoundTrip(const SocketAddress& address) const {
+  const TimeDelta round_trip = transport_->GetRoundTrip(address);
+  return round_trip > 0us ? std::optional(round_trip) : std::nullopt;
+}
+
+std::optional<ErrorCode> Messenger::SendToRemoteNode(NodeId node_id, Lane lane, EncodedMessage message) {
+  bool is_pending = false;
+  const std::optional<MessageSender> node = membership_->GetRemoteNodes()->ResolveNode(node_id, is_pending);
+  if (node && !unresolved_messages_.contains(node_id)) {
+    transport_->MarkAsRemote(node->address);
+    return transport_->SendMessage(node->address, lane, std::move(message));
+  }
+  if (!node && !is_pending) {
+    counters_.Increment("messenger_unknown_destinations");
+    return ErrorCode::kNotFound;
+  }
+  std::vector<UnresolvedMessage>& messages = unresolved_messages_[node_id];
+  if (messages.size() == kMaxUnresolvedMessageCount) return ErrorCode::kUnavailable;
+  messages.push_back({lane, std::move(message), scheduler_.GetNow() + kControlLaneLifetime});
+  return std::nullopt;
+}
+
+void Messenger::SendUnresolvedMessages() {
+  for (auto& [node_id, messages] : std::exchange(unresolved_messages_, {})) {
+    bool is_pending = false;
+    const bool is_waiting = !membership_->GetRemoteNodes()->ResolveNode(node_id, is_pending) && is_pending;
+    for (UnresolvedMessage& entry : messages) {
+      if (entry.expiry_time <= scheduler_.GetNow()) continue;
+      if (is_waiting) {
+        unresolved_messages_[node_id].push_back(std::move(entry));
+      } else {
+        SendToRemoteNode(node_id, entry.lane, std::move(entry.message));
+      }
+    }
+  }
+}
+
 void Messenger::CacheSenderAddress(const MessageSender& sender) {
+  if (membership_ && sender.incarnation != Incarnation{} && membership_->IsRemote(sender.id)) {
+    transport_->MarkAsRemote(sender.address);
+    return membership_->GetRemoteNodes()->HandleSender(sender);
+  }
   if (!membership_ || sender.incarnation == Incarnation{} || membership_->IsLive(sender) ||
       membership_->IsRevoked(sender)) {
     return;
@@ -148,6 +197,8 @@ std::optional<ErrorCode> Messenger::SendEncoded(const Destination& destination, 
   if (const auto* address = std::get_if<SocketAddress>(&destination)) {
     return transport_->SendMessage(*address, lane, std::move(message));
   }
+  if (membership_ && membership_->IsRemote(std::get<NodeId>(destination)))
+    return SendToRemoteNode(std::get<NodeId>(destination), lane, std::move(message));
   if (const std::optional<MessageSender> node = ResolveNode(std::get<NodeId>(destination))) {
     return transport_->SendMessage(node->address, lane, std::move(message));
   }
@@ -210,7 +261,11 @@ void Messenger::FinishCall(uint64_t call_id, const Result<ByteView>& body) {
 
 void Messenger::FailCallsToNode(const NodeIdentity& node) {
   for (const auto& [call_id, call] : pending_calls_) {
-    if (call.callee == node) FailCall(call_id, ErrorCode::kUnavailable, "the node was revoked");
+    // A request that has waited for the lookup of a remote node has no callee.
+    const bool is_unresolved = !call.callee && call.destination == Destination(node.id) &&
+                               membership_->IsRemote(node.id) && !ResolveNode(node.id);
+    if (call.callee == node || is_unresolved)
+      FailCall(call_id, ErrorCode::kUnavailable, "the node was revoked");
   }
 }
 

@@ -102,6 +102,13 @@ class Messenger {
     });
   }
 
+  // For the address of a monitor of another cell, with each message. Links to remote nodes are marked anyway.
+  void MarkAsRemote(const SocketAddress& address);
+  // No value unless a link to `address` has that mark.
+  std::optional<TimeDelta> FindRoundTrip(const SocketAddress& address) const;
+  // Sends the messages that have waited for the lookup of a remote node, and drops those that cannot be sent.
+  void SendUnresolvedMessages();
+
   // See PeerTransport.
   void ProbeOldRelease(const SocketAddress& address);
   bool RunsOldRelease(const SocketAddress& address) const;
@@ -119,6 +126,12 @@ class Messenger {
   // Returns false if `body` is malformed.
   using Handler = std::function<bool(const MessageSender& sender, uint64_t call_id, ByteView body)>;
   using BodyCallback = std::function<void(const Result<ByteView>&)>;
+
+  struct UnresolvedMessage {
+    Lane lane{};
+    EncodedMessage message;
+    Timestamp expiry_time;
+  };
 
   struct PendingCall {
     Destination destination;
@@ -150,6 +163,7 @@ class Messenger {
   std::optional<MessageSender> ResolveNode(NodeId node_id) const;
   // Returns the reason if the message was dropped.
   std::optional<ErrorCode> SendEncoded(const Destination& destination, Lane lane, EncodedMessage message);
+  std::optional<ErrorCode> SendToRemoteNode(NodeId node_id, Lane lane, EncodedMessage message);
   void SendResponse(const SocketAddress& address, Lane lane, uint64_t call_id, EncodedMessage response);
   void StartCall(const Destination& destination, const MessageType& type, uint64_t call_id,
                  EncodedMessage request, TimeDelta timeout, BodyCallback callback);
@@ -172,6 +186,8 @@ class Messenger {
   std::vector<SocketAddress> fallback_detours_;
   // Senders that the membership does not list yet.
   std::map<NodeId, MessageSender> unlisted_nodes_;
+  // For remote nodes that are being looked up.
+  std::map<NodeId, std::vector<UnresolvedMessage>> unresolved_messages_;
   std::unordered_map<uint32_t, std::shared_ptr<const Handler>> handlers_;
   std::map<uint64_t, PendingCall> pending_calls_;
   uint64_t next_call_id_;

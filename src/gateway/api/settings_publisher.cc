@@ -20,13 +20,17 @@ constexpr TimeDelta kRevokedEdgeStopDelay = 600ms;
 SettingsPublisher::SettingsPublisher(const ControllerContext& context, ClusterSurvey& survey)
     : context_(context),
       survey_(survey),
-      membership_observer_(context.membership.AddObserver({.on_node_revoked = [this](const NodeIdentity&) {
-        revoked_edge_stop_time_ = context_.scheduler.GetNow() + kRevokedEdgeStopDelay;
-      }})) {}
+      membership_observer_(
+          context.membership.AddObserver({.on_node_revoked = [this](const NodeIdentity& node) {
+            if (context_.membership.IsRemote(node.id)) return;
+            revoked_edge_stop_time_ = context_.scheduler.GetNow() + kRevokedEdgeStopDelay;
+          }})) {}
 
 Task<std::vector<NodeId>> SettingsPublisher::PublishSettings(CallSettingsNotice notice) {
   const Membership& membership = context_.membership;
   const Timestamp start_time = context_.scheduler.GetNow();
+  // An edge of another cell that cannot confirm is not revoked. Its lease ends instead.
+  const TimeDelta lease_duration = membership.GetRemoteNodes() != nullptr ? kRemoteLeaseDuration : 0us;
   std::set<NodeId> confirmed_nodes;
   for (Backoff backoff(kRetryBackoff);;) {
     const NodeId controller = SelectController(membership, notice.call_id).id;
@@ -50,9 +54,9 @@ Task<std::vector<NodeId>> SettingsPublisher::PublishSettings(CallSettingsNotice 
                                 std::inserter(confirmed_nodes, confirmed_nodes.end()));
 
     std::set<NodeId> unreachable_nodes(survey.unreachable_nodes.begin(), survey.unreachable_nodes.end());
-    if (!response) unreachable_nodes.insert(controller);
+    if (!response || response->has_remote_leases) unreachable_nodes.insert(controller);
     if (unreachable_nodes.empty()) break;
-    if (context_.scheduler.GetNow() - start_time >= kPublicationTimeout)
+    if (context_.scheduler.GetNow() - start_time >= kPublicationTimeout + lease_duration)
       co_return std::vector(unreachable_nodes.begin(), unreachable_nodes.end());
     co_await SleepFor(context_.scheduler, backoff.TakeDelay(context_.scheduler));
   }

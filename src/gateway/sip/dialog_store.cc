@@ -81,9 +81,11 @@ void DialogStore::SendUpdate(ParticipantId participant_id) {
   const UpdateDialogRequest& request = updates_.at(participant_id);
   context_.counters.Increment("sip_dialog_updates");
   context_.messenger.Call(
-      SelectController(context_.membership, request.call_id).id, request, kControlLaneLifetime,
+      FindCallController(context_.membership, request.call_id).id, request, kControlLaneLifetime,
       guard_.Bind([this, participant_id,
                    sent = std::pair(request.update.term, request.update.version)](const Status& status) {
+        if (!status)
+          HandleWrongHome(context_.membership, updates_.at(participant_id).call_id, status.GetError());
         const UpdateDialog& latest = updates_.at(participant_id).update;
         if (status && sent == std::pair(latest.term, latest.version)) {
           updates_.erase(participant_id);

@@ -51,7 +51,9 @@ RoomStandby::RoomStandby(const RoomContext& context, RoomHandoff& handoff, TakeO
         if (entry != rooms_.end() && !entry->second.claim && entry->second.term <= message.term)
           rooms_.erase(entry);
       }));
-  registrations_.push_back(context.membership.AddObserver({.on_view_changed = [this] { ClaimDueRooms(); }}));
+  registrations_.push_back(context.membership.AddObserver(
+      {.on_view_changed = [this] { ClaimDueRooms(); },
+       .on_remote_controller_changed = [this](const CallId&) { claim_timer_.StartAfter({}); }}));
   expiry_timer_.StartPeriodic(kCopyLifetime / 4);
   for (RoomCopy& copy : std::exchange(handoff_.copies, {})) StoreCopy(std::move(copy), /*is_released=*/false);
   claim_timer_.StartAfter({});
@@ -77,6 +79,8 @@ void RoomStandby::StoreCopy(RoomCopy copy, bool is_released) {
   if (room == nullptr || (room->is_released && !is_released)) return;
   if (!is_released && room->copy && room->copy->record.GetOrder() > copy.record.GetOrder()) return;
   room->copy = std::move(copy);
+  // Keeps the call's home known, so that a takeover needs no directory.
+  if (RemoteNodes* nodes = context_.membership.GetRemoteNodes()) nodes->FindRemoteController(room->call_id);
   room->is_released = is_released;
   if (is_released) claim_timer_.StartNoLaterThan(context_.scheduler.GetNow());
   preparation_timer_.StartNoLaterThan(context_.scheduler.GetNow() + kPreparationInterval);
@@ -125,7 +129,7 @@ void RoomStandby::ClaimDueRooms() {
   bool has_ports = true;
   for (auto& [participant_id, room] : rooms_) {
     if (room.claim) {
-      if (room.claim->controller != SelectController(context_.membership, room.call_id))
+      if (room.claim->controller != FindCallController(context_.membership, room.call_id))
         SendClaim(participant_id, room);
     } else if (has_ports && IsClaimDue(room)) {
       has_ports = StartClaim(participant_id, room, /*needs_ports=*/true);
@@ -144,7 +148,7 @@ bool RoomStandby::StartClaim(ParticipantId participant_id, Room& room, bool need
 
 void RoomStandby::SendClaim(ParticipantId participant_id, Room& room) {
   Claim& claim = *room.claim;
-  claim.controller = SelectController(context_.membership, room.call_id);
+  claim.controller = FindCallController(context_.membership, room.call_id);
   // Returns null unless this is still the room's latest attempt.
   const auto find_room = [this, participant_id, attempt = std::pair(claim.id, ++claim.attempt_count)] {
     const auto entry = rooms_.find(participant_id);
@@ -164,6 +168,7 @@ void RoomStandby::SendClaim(ParticipantId participant_id, Room& room) {
         Room* claimed = find_room();
         if (claimed == nullptr) return;
         if (outcome) return HandleOutcome(participant_id, *claimed, *outcome);
+        HandleWrongHome(context_.membership, claimed->call_id, outcome.GetError());
         Scheduler& scheduler = context_.scheduler;
         scheduler.ScheduleTask(scheduler.GetNow() + claimed->claim->backoff.TakeDelay(scheduler),
                                guard_.Bind(retry_claim));

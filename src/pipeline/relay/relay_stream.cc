@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/prefetch.h"
+#include "cluster/membership/remote_nodes.h"
 
 namespace ronde {
 namespace {
@@ -14,6 +15,13 @@ constexpr int kUnusedExpiryTicks = 5s / kRelayTickInterval;
 // Covers the call state that announces a successor, on a busy node.
 constexpr TimeDelta kMaxFirstKeyframeAge = 150ms;
 constexpr size_t kPrefetchedSubscriberCount = 16;
+
+// Returns an empty text for a node of the local region.
+std::string_view GetRemoteRegion(const RelayContext& context, NodeId node_id) {
+  if (!context.membership.IsRemote(node_id)) return {};
+  const RemoteNodes& nodes = *context.membership.GetRemoteNodes();
+  return nodes.GetRegion(node_id) != nodes.GetRegion(context.self.id) ? nodes.GetRegion(node_id) : "";
+}
 
 }  // namespace
 
@@ -103,7 +111,8 @@ void RelayStream::HandleSubscribe(const NodeIdentity& sender, const SubscribeMes
     if (children_.IsEmpty()) ScheduleUpdate();
     const bool is_new_child = std::ranges::count(children_.GetNodeIds(), sender.id) == 0;
     response.redirect_node =
-        children_.AdmitChild(sender, message.excluded_nodes, context_.options.max_child_count);
+        children_.AdmitChild(sender, message.excluded_nodes, context_.options.max_child_count,
+                             GetRemoteRegion(context_, sender.id));
     if (!response.redirect_node && message.needs_keyframe &&
         !(is_new_child && SendFirstFrames(sender.id, message.position)))
       RequestKeyframe();

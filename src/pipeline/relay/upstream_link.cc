@@ -36,7 +36,7 @@ void UpstreamLink::SendRequest(std::optional<FramePosition> position, bool needs
   context_.messenger.Send(parent_.id, SubscribeMessage{location_, position, needs_keyframe, excluded_nodes_});
   is_request_due_ = false;
   is_awaiting_response_ = true;
-  is_request_in_lane_ = context_.membership.IsLive(parent_);
+  is_request_in_lane_ = context_.membership.IsLive(parent_) || context_.membership.IsRemote(parent_.id);
   has_frame_since_request_ = false;
   ticks_since_request_ = 0;
 }
@@ -81,14 +81,21 @@ void UpstreamLink::HandleTick() {
   // On a congested network another parent would be as slow, and a move costs messages and a keyframe.
   const auto congestion_ticks =
       static_cast<int>(2 * context_.messenger.GetCongestionDelay() / kRelayTickInterval);
+  // A handshake and a request. Each node below the one that receives from another region waits for that one.
+  const auto count_path_ticks = [this](NodeId node_id) {
+    return static_cast<int>((2 * context_.membership.GetRoundTrip(node_id) + kRelayTickInterval / 2) /
+                            kRelayTickInterval);
+  };
+  const int response_ticks = kResponseTimeoutTicks + congestion_ticks + count_path_ticks(parent_.id);
   // The origin has no replacement.
   if (parent_ == location_.origin && is_awaiting_response_ && is_request_in_lane_) {
-    if (unanswered_ticks_ >= kResponseTimeoutTicks + congestion_ticks) route_ = {};
+    if (unanswered_ticks_ >= response_ticks) route_ = {};
     if (ticks_since_request_ < kLaneLifetimeTicks) return;
     is_request_due_ = true;
   }
-  if (unanswered_ticks_ >= kResponseTimeoutTicks + congestion_ticks ||
-      disconnected_ticks_ >= kDisconnectedTimeoutTicks + congestion_ticks) {
+  if (unanswered_ticks_ >= response_ticks ||
+      disconnected_ticks_ >=
+          kDisconnectedTimeoutTicks + congestion_ticks + count_path_ticks(location_.origin.id)) {
     return ReplaceFailedParent();
   }
   const int request_interval_ticks = (is_attaching_ ? kAttachRetryTicks : kRefreshTicks) + congestion_ticks;

@@ -81,6 +81,10 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeyRings
     : environment_(environment),
       membership_(membership),
       cell_table_(cell_table),
+      remote_cells_(cell_table.IsMultiCell()
+                        ? std::make_unique<RemoteCells>(environment.scheduler, messenger, membership,
+                                                        cell_table, config.monitor_addresses)
+                        : nullptr),
       call_history_(cluster_clock, messenger, membership, environment.disk,
                     std::bind_front(&NodeIncarnation::ListServedCalls, this)),
       overload_({environment.measure_resources, config.link_rate, config.enable_overload_control,
@@ -106,7 +110,8 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeyRings
       edge_({cluster_clock, messenger, membership, stream_router_, environment.counters, config.placement,
              &call_history_, config.mix_observer,
              std::bind_front(&RecordingService::CreateSpeechSink, &recording_service_),
-             config.encoder_kind == EncoderKind::kSoftware ? &environment.worker_pool : nullptr},
+             config.encoder_kind == EncoderKind::kSoftware ? &environment.worker_pool : nullptr,
+             remote_cells_.get()},
             overload_, environment.webrtc_transport, keys.token_key, config.turn),
       pin_store_(cluster_clock, membership.GetMetadataStore(), keys.token_key,
                  membership.GetRestore() ? membership.GetRestore()->revision : 0),

@@ -6,6 +6,7 @@
 #include "call/controller/controller_service.h"
 #include "call/edge/edge_service.h"
 #include "call/protocol/call_history.h"
+#include "cluster/cells/remote_cells.h"
 #include "cluster/membership/membership_agent.h"
 #include "gateway/api/call_routes.h"
 #include "gateway/api/cluster_routes.h"
@@ -47,6 +48,7 @@ class NodeIncarnation {
   const NodeEnvironment& environment_;
   MembershipAgent& membership_;
   CellTable& cell_table_;
+  const std::unique_ptr<RemoteCells> remote_cells_;  // Null unless the cell is part of a deployment.
   CallHistory call_history_;
   OverloadControl overload_;
   StreamRouter stream_router_;

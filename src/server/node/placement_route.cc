@@ -1,8 +1,24 @@
 #include "server/node/placement_route.h"
 
-#include "call/protocol/placement_request.h"
+#include "call/protocol/cell_placement.h"
 
 namespace ronde {
+namespace {
+
+HttpResponse MakePlacementResponse(const NodeRecord& node, const NodeLoad& load) {
+  return MakeJsonResponse(
+      {{"node_id", ToInteger(node.identity.id)}, {"url", node.public_url}, {"load", load.GetShare()}});
+}
+
+void PlaceInLocalCell(const EdgeContext& context, const CallId& call_id, CallbackGuard& guard,
+                      const HttpResponder& responder) {
+  RequestPlacement(context.messenger, context.membership, {call_id, context.placement}, guard,
+                   [&context, responder](const NodeRecord& node) {
+                     responder(MakePlacementResponse(node, context.membership.GetLoad(node.identity.id)));
+                   });
+}
+
+}  // namespace
 
 void AddPlacementRoute(HttpRouter& router, const EdgeContext& context) {
   router.AddRoute(
@@ -18,13 +34,15 @@ void AddPlacementRoute(HttpRouter& router, const EdgeContext& context) {
           return responder(MakeErrorResponse(
               {ErrorCode::kUnavailable, "this node is cut off from the cluster: try another node"}));
         }
-        RequestPlacement(context.messenger, context.membership, {call_id, context.placement}, *guard,
-                         [&context, responder](const NodeRecord& node) {
-                           responder(MakeJsonResponse(
-                               {{"node_id", ToInteger(node.identity.id)},
-                                {"url", node.public_url},
-                                {"load", context.membership.GetLoad(node.identity.id).GetShare()}}));
-                         });
+        if (context.remote_cells == nullptr) return PlaceInLocalCell(context, call_id, *guard, responder);
+        RequestCellPlacement(*context.remote_cells, call_id,
+                             context.placement == PlacementStrategy::kTogether, *guard,
+                             [&context, call_id, &guard = *guard,
+                              responder](const Result<std::optional<CellPlacement>>& placement) {
+                               if (!placement) return responder(MakeErrorResponse(placement.GetError()));
+                               if (!*placement) return PlaceInLocalCell(context, call_id, guard, responder);
+                               responder(MakePlacementResponse((*placement)->node, (*placement)->load));
+                             });
       });
 }
 

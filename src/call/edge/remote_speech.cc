@@ -1,0 +1,182 @@
+#include "call/edge/remote_speech.h"
+
+#include <fmt/format.h>
+
+#include "call/protocol/controller_link.h"
+
+namespace ronde {
+namespace {
+
+// Below the jitter that the track's timeline takes for a stall.
+constexpr TimeDelta kBatchInterval = 40ms;
+constexpr TimeDelta kIdleBatchInterval = 500ms;
+// Outlasts the failover of a controller. A later packet could not be placed at its time.
+constexpr TimeDelta kMaxPacketAge = kMaxAudioLateness - 1s;
+// A silent edge has stopped its media by then. The marker of the loss can still start at its last packet.
+constexpr TimeDelta kStreamTimeout = kRemoteLeaseDuration + kIdleBatchInterval;
+// Outlasts each repetition of a packet.
+constexpr TimeDelta kClosedStreamLifetime = 30s;
+
+}  // namespace
+
+SpeechForwarder::SpeechForwarder(const EdgeContext& context, CallId call_id)
+    : context_(context),
+      call_id_(std::move(call_id)),
+      local_sink_(context.create_speech_sink()),
+      timer_(context.scheduler, [this] { HandleTick(); }) {}
+
+SpeechForwarder::~SpeechForwarder() { FinishStream(); }
+
+void SpeechForwarder::SetRecording(const std::optional<std::string>& recording_id) {
+  const bool is_remote =
+      recording_id && context_.membership.IsRemote(FindCallController(context_.membership, call_id_).id);
+  local_sink_->SetRecording(is_remote ? std::nullopt : recording_id);
+  const std::optional<std::string> remote_id = is_remote ? recording_id : std::nullopt;
+  const bool had_state = std::exchange(has_state_, true);
+  if (had_state && remote_id == recording_id_) return;
+  if (had_state || !is_remote) FinishStream();
+  recording_id_ = remote_id;
+  stream_id_ = context_.scheduler.GenerateRandom();
+  if (!queue_.empty()) timer_.StartPeriodic(kBatchInterval);
+}
+
+void SpeechForwarder::WritePacket(const std::string& identity, const FramePointer& packet, bool is_selected) {
+  local_sink_->WritePacket(identity, packet, is_selected);
+  if (recording_id_ || !has_state_) QueuePacket({identity, packet, is_selected});
+}
+
+void SpeechForwarder::MarkDroppedPacket(const Frame& packet) {
+  local_sink_->MarkDroppedPacket(packet);
+  if (!timer_.IsRunning()) return;
+  const auto header = std::make_shared<Frame>(packet);
+  header->payload.clear();
+  QueuePacket({.packet = header, .is_dropped = true});
+}
+
+std::optional<TrackStatus> SpeechForwarder::GetTrackStatus() const {
+  return recording_id_ ? status_ : local_sink_->GetTrackStatus();
+}
+
+void SpeechForwarder::ObserveTrackStatus(std::function<void()> callback) {
+  if (callback) on_status_changed_ = callback;
+  local_sink_->ObserveTrackStatus(std::move(callback));
+}
+
+void SpeechForwarder::QueuePacket(ForwardedPacket packet) {
+  const Timestamp now = context_.scheduler.GetNow();
+  queue_.push_back({std::move(packet), now});
+  // The receiver sees the jump of the index, and marks the loss.
+  for (; queue_.front().arrival_time < now - kMaxPacketAge; ++first_index_) queue_.pop_front();
+  if (recording_id_ && !timer_.IsRunning()) timer_.StartPeriodic(kBatchInterval);
+}
+
+void SpeechForwarder::HandleTick() {
+  const Timestamp now = context_.scheduler.GetNow();
+  for (; !queue_.empty() && queue_.front().arrival_time < now - kMaxPacketAge; ++first_index_)
+    queue_.pop_front();
+  if (!status_ && !queue_.empty()) {
+    status_ = {*recording_id_, context_.scheduler.GetWallTime() - (now - queue_.front().arrival_time)};
+    on_status_changed_();
+  }
+  const NodeIdentity controller = FindCallController(context_.membership, call_id_);
+  if (!context_.membership.IsRemote(controller.id) || controller == kUnknownController) return;
+  if (receiver_ != controller) {
+    // A packet whose outcome is unknown could be saved twice.
+    if (pending_batch_count_ > 0) return;
+    if (receiver_ && !context_.membership.IsRevoked(*receiver_)) {
+      context_.messenger.Call(receiver_->id, SpeechBatch{.stream_id = stream_id_, .is_last = true},
+                              kControlLaneLifetime, [](const Result<bool>&) {});
+    }
+    receiver_ = controller;
+    next_send_index_ = first_index_;
+  }
+  if (next_send_index_ < first_index_ + queue_.size() || now >= send_time_ + kIdleBatchInterval)
+    SendBatch(/*is_last=*/false);
+}
+
+void SpeechForwarder::SendBatch(bool is_last) {
+  SpeechBatch batch{stream_id_, *recording_id_, first_index_, std::max(next_send_index_, first_index_)};
+  batch.is_last = is_last;
+  for (size_t offset = batch.first_index - first_index_; offset < queue_.size(); ++offset)
+    batch.packets.push_back(queue_[offset].content);
+  next_send_index_ = first_index_ + queue_.size();
+  send_time_ = context_.scheduler.GetNow();
+  ++pending_batch_count_;
+  context_.messenger.Call(receiver_->id, batch, kControlLaneLifetime,
+                          guard_.Bind([this, end_index = next_send_index_](const Result<bool>& is_committed) {
+                            --pending_batch_count_;
+                            if (is_committed && !*is_committed) return;
+                            if (is_committed) {
+                              if (status_ && !std::exchange(status_->is_committed, true))
+                                on_status_changed_();
+                              for (; first_index_ < end_index; ++first_index_) queue_.pop_front();
+                              return;
+                            }
+                            // The receiver refuses the batches that follow a missing one.
+                            guard_.CancelCallbacks();
+                            pending_batch_count_ = 0;
+                            next_send_index_ = first_index_;
+                          }));
+}
+
+void SpeechForwarder::FinishStream() {
+  if (receiver_) SendBatch(/*is_last=*/true);
+  guard_.CancelCallbacks();
+  timer_.Stop();
+  receiver_.reset();
+  status_.reset();
+  queue_.clear();
+  first_index_ = next_send_index_ = pending_batch_count_ = 0;
+}
+
+RemoteSpeechReceiver::RemoteSpeechReceiver(const EdgeContext& context)
+    : context_(context),
+      timer_(context.scheduler, [this] { CloseSilentStreams(); }),
+      handler_(context.messenger.RegisterRequestHandler<SpeechBatch>(
+          [this](const MessageSender&, const SpeechBatch& batch, const auto& responder) {
+            responder(HandleBatch(batch));
+          })) {}
+
+Result<bool> RemoteSpeechReceiver::HandleBatch(const SpeechBatch& batch) {
+  const auto [entry, is_new] = streams_.try_emplace(batch.stream_id);
+  Stream& stream = entry->second;
+  stream.receive_time = context_.scheduler.GetNow();
+  if (!timer_.IsRunning()) timer_.StartPeriodic(kIdleBatchInterval / 2);
+  if (is_new) stream.next_index = batch.first_retained_index;
+  // A timeout has marked the loss of a closed stream.
+  const bool has_loss = stream.sink && stream.next_index < batch.first_retained_index;
+  if (has_loss && stream.last_packet) stream.sink->MarkDroppedPacket(*stream.last_packet);
+  stream.next_index = std::max(stream.next_index, batch.first_retained_index);
+  if (batch.first_index > stream.next_index) {
+    return Error{ErrorCode::kUnavailable, fmt::format("first_index={} of the batch is above next_index={}",
+                                                      batch.first_index, stream.next_index)};
+  }
+  for (; stream.next_index < batch.first_index + batch.packets.size(); ++stream.next_index) {
+    const ForwardedPacket& packet = batch.packets[stream.next_index - batch.first_index];
+    if (!stream.sink) {
+      stream.sink = context_.create_speech_sink();
+      stream.sink->SetRecording(batch.recording_id);
+    }
+    packet.is_dropped ? stream.sink->MarkDroppedPacket(*packet.packet)
+                      : stream.sink->WritePacket(packet.identity, packet.packet, packet.is_selected);
+    if (!packet.is_dropped) stream.last_packet = packet.packet;
+  }
+  if (batch.is_last) stream.sink.reset();
+  const std::optional<TrackStatus> status = stream.sink ? stream.sink->GetTrackStatus() : std::nullopt;
+  return !stream.sink || (status && status->is_committed);
+}
+
+void RemoteSpeechReceiver::CloseSilentStreams() {
+  const Timestamp now = context_.scheduler.GetNow();
+  for (auto& [stream_id, stream] : streams_) {
+    if (!stream.sink || now - stream.receive_time < kStreamTimeout) continue;
+    context_.counters.Increment("edge_remote_speech_timeouts");
+    if (stream.last_packet) stream.sink->MarkDroppedPacket(*stream.last_packet);
+    stream.sink.reset();
+  }
+  std::erase_if(streams_,
+                [&](const auto& entry) { return now - entry.second.receive_time > kClosedStreamLifetime; });
+  if (streams_.empty()) timer_.Stop();
+}
+
+}  // namespace ronde

@@ -1,0 +1,106 @@
+#pragma once
+
+// How the speech of a remote edge reaches a track ledger in the call's home. See
+// docs/develop/remote-edges.md.
+
+#include <deque>
+
+#include "base/io/timer.h"
+#include "call/edge/edge_context.h"
+
+namespace ronde {
+
+struct ForwardedPacket {
+  std::string identity;
+  FramePointer packet;
+  bool is_selected = false;
+  bool is_dropped = false;  // See `SpeechSink::MarkDroppedPacket`.
+
+  RONDE_SERIALIZE(identity, packet, is_selected, is_dropped)
+};
+
+// From a remote edge to the call's controller. Also sent without packets, to show that none is missing.
+struct SpeechBatch {
+  static constexpr MessageType kType{"call.speech_batch", Lane::kControl};
+  // Whether the ledger is committed, whose recovery marks what the receiver has not saved.
+  using Response = bool;
+
+  uint64_t stream_id = 0;  // Random.
+  std::string recording_id;
+  // The sender has no packet before this one any more.
+  uint64_t first_retained_index = 0;
+  uint64_t first_index = 0;
+  std::vector<ForwardedPacket> packets;
+  bool is_last = false;  // For this receiver.
+
+  RONDE_SERIALIZE(stream_id, recording_id, first_retained_index, first_index, packets, is_last)
+};
+
+// The sink of one call on a node of a deployment. It writes a local track ledger if this cell is the call's
+// home. Otherwise it sends each packet to the controller, and again to its successor until one has
+// acknowledged it.
+class SpeechForwarder : public SpeechSink {
+ public:
+  SpeechForwarder(const EdgeContext& context, CallId call_id);
+  ~SpeechForwarder() override;
+
+  void SetRecording(const std::optional<std::string>& recording_id) override;
+  void WritePacket(const std::string& identity, const FramePointer& packet, bool is_selected) override;
+  void MarkDroppedPacket(const Frame& packet) override;
+  std::optional<TrackStatus> GetTrackStatus() const override;
+  void ObserveTrackStatus(std::function<void()> callback) override;
+
+ private:
+  struct QueuedPacket {
+    ForwardedPacket content;
+    Timestamp arrival_time;
+  };
+
+  void QueuePacket(ForwardedPacket packet);
+  void HandleTick();
+  void SendBatch(bool is_last);
+  void FinishStream();
+
+  const EdgeContext& context_;
+  const CallId call_id_;
+  const std::unique_ptr<SpeechSink> local_sink_;
+  bool has_state_ = false;
+  std::optional<std::string> recording_id_;  // Set only if the home is another cell.
+  uint64_t stream_id_ = 0;
+  std::optional<TrackStatus> status_;  // Of the stream, from its first batch on.
+  std::function<void()> on_status_changed_ = [] {};
+  std::optional<NodeIdentity> receiver_;
+  // Not acknowledged yet. The first has `first_index_`.
+  std::deque<QueuedPacket> queue_;
+  uint64_t first_index_ = 0;
+  uint64_t next_send_index_ = 0;
+  size_t pending_batch_count_ = 0;
+  Timestamp send_time_;
+  Timer timer_;
+  CallbackGuard guard_;
+};
+
+// Writes the batches of remote edges to track ledgers, one for each stream.
+class RemoteSpeechReceiver {
+ public:
+  // `context` must outlive this object, and have `create_speech_sink`.
+  explicit RemoteSpeechReceiver(const EdgeContext& context);
+
+ private:
+  struct Stream {
+    std::unique_ptr<SpeechSink> sink;  // Null after the stream's end or timeout.
+    uint64_t next_index = 0;
+    FramePointer last_packet;
+    Timestamp receive_time;
+  };
+
+  Result<bool> HandleBatch(const SpeechBatch& batch);
+  void CloseSilentStreams();
+
+  const EdgeContext& context_;
+  std::map<uint64_t, Stream> streams_;
+  Timer timer_;
+  Registration handler_;
+};
+
+}  // namespace ronde

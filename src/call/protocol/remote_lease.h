@@ -1,0 +1,47 @@
+#pragma once
+
+// An edge in another cell than a call's home serves it under a lease from the controller, since the home
+// cannot revoke that edge. See docs/develop/remote-edges.md and models/remote_lease.pml.
+
+#include "call/protocol/call_settings.h"
+#include "cluster/membership/message.h"
+#include "cluster/membership/node_record.h"
+
+namespace ronde {
+
+// Counted by the edge from when it sent a report, and by the controller from when it answered it.
+inline constexpr TimeDelta kRemoteLeaseDuration = 2500ms;
+inline constexpr TimeDelta kRemoteReportInterval = 400ms;
+// What an edge has published before it stopped reaches every other region within this time. It also covers a
+// clock rate error of 4% over the lease.
+inline constexpr TimeDelta kRemoteTransitAllowance = 250ms;
+
+enum class RemoteLeaseGrant : uint8_t {
+  kNone,
+  // From a controller that has not read the call's settings. It applies only to a lease that has not ended.
+  kExtension,
+  kFull,
+};
+
+// From the controller to each edge with a lease, which confirms them with a report.
+struct RemoteSettingsUpdate {
+  static constexpr MessageType kType{"call.remote_settings", Lane::kControl};
+
+  CallId call_id;
+  CallSettings settings;
+
+  RONDE_SERIALIZE(call_id, settings)
+};
+
+// To each node of the cell. The response is true if the receiver has `view_version`, and no lease is running
+// that it granted for a call that it no longer controls.
+struct LeaseCoverageRequest {
+  static constexpr MessageType kType{"call.lease_coverage", Lane::kControl};
+  using Response = bool;
+
+  ViewVersion view_version{};
+
+  RONDE_SERIALIZE(view_version)
+};
+
+}  // namespace ronde
