@@ -65,11 +65,8 @@ Status RegionNetwork::AddSite(const SocketAddress& address) {
   kTunnelName.copy(request.ifr_name, IFNAMSIZ - 1);
   if (site.tunnel.GetValue() < 0 || ioctl(site.tunnel.GetValue(), TUNSETIFF, &request) != 0)
     return MakeSystemError("open", "/dev/net/tun");
-  // The second lets the observer reserve the ports of all regions.
-  for (const char* path :
-       {"/proc/sys/net/ipv4/conf/all/route_localnet", "/proc/sys/net/ipv4/ip_nonlocal_bind"}) {
-    if (!(std::ofstream(path) << 1 << std::flush)) return MakeSystemError("write", path);
-  }
+  constexpr const char* kSettingPath = "/proc/sys/net/ipv4/conf/all/route_localnet";
+  if (!(std::ofstream(kSettingPath) << 1 << std::flush)) return MakeSystemError("write", kSettingPath);
   return RunNetworkCommands(
       "ip", fmt::format("address del 127.0.0.1/8 dev lo\naddress add 127.0.0.1/32 dev lo\n"
                         "address add {1}/32 dev {0} scope link\nlink set {0} mtu {2} txqueuelen 10000 up\n"
