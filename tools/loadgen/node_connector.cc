@@ -10,6 +10,9 @@ namespace ronde::tools {
 namespace {
 
 constexpr TimeDelta kLookupTimeout = 300ms;
+// The lookup of a new call waits for the directory, which spans the regions.
+constexpr TimeDelta kRegionalLookupTimeout = 1500ms;
+constexpr int kFailuresPerRegionSelection = 2;
 // Bounds a client's memory in a cluster of hundreds of nodes.
 constexpr size_t kMaxCandidateCount = 8;
 
@@ -27,12 +30,28 @@ NodeConnector::NodeConnector(Scheduler& scheduler, ClientNetwork& network, const
       preference_timer_(scheduler, [this] { CompleteOpenAttempt(); }),
       spare_timer_(scheduler, [this] { StartSpareAttempts(); }),
       timeout_timer_(scheduler, [this] { FailAttempts(/*has_timed_out=*/true); }),
-      retry_timer_(scheduler, [this] { RestartAttempts(); }) {}
+      retry_timer_(scheduler, [this] { RetryAttempts(); }) {}
 
 void NodeConnector::StartFirstConnection(std::optional<HttpRequest> lookup) {
+  if (!region_selector_) return LookUpNode(std::move(lookup));
+  candidates_.clear();
+  region_selector_->SelectRegion([this, lookup = std::move(lookup)] { LookUpNode(lookup); });
+}
+
+void NodeConnector::RetryAttempts() {
+  if (!region_selector_ || ++failure_count_ < kFailuresPerRegionSelection) return RestartAttempts();
+  failure_count_ = 0;
+  region_selector_->SelectRegion([this, previous_nodes = GetNodes().data()] {
+    if (GetNodes().data() != previous_nodes) candidates_.clear();
+    RestartAttempts();
+  });
+}
+
+void NodeConnector::LookUpNode(std::optional<HttpRequest> lookup) {
   if (!lookup) return StartConnecting(1);
-  network_.SendHttpRequest(all_nodes_[scheduler_.GenerateRandom() % all_nodes_.size()], *std::move(lookup),
-                           kLookupTimeout, guard_.Bind([this](const Result<HttpResponse>& response) {
+  network_.SendHttpRequest(GetNodes()[scheduler_.GenerateRandom() % GetNodes().size()], *std::move(lookup),
+                           region_selector_ ? kRegionalLookupTimeout : kLookupTimeout,
+                           guard_.Bind([this](const Result<HttpResponse>& response) {
                              // Without an answer, the client joins on a random node.
                              if (response && response->status == 200) {
                                std::ignore =
@@ -52,6 +71,7 @@ void NodeConnector::StartConnecting(size_t parallel_count) {
 }
 
 void NodeConnector::RestartAttempts() {
+  if (region_selector_) region_selector_->CancelSelection();
   attempts_.clear();
   while (attempts_.size() < parallel_count_) StartAttempt(TakeCandidate());
   attempts_.front().is_preferred = true;
@@ -81,7 +101,7 @@ void NodeConnector::FailAttempts(bool has_timed_out) {
 
 SocketAddress NodeConnector::TakeCandidate() {
   if (candidates_.empty()) {
-    std::vector<SocketAddress> nodes = all_nodes_;
+    std::vector<SocketAddress> nodes(GetNodes().begin(), GetNodes().end());
     ShuffleElements(nodes, [this] { return scheduler_.GenerateRandom(); });
     candidates_.assign(nodes.begin(), nodes.begin() + std::min(nodes.size(), kMaxCandidateCount));
   }
@@ -123,6 +143,8 @@ void NodeConnector::CompleteAttempt(std::list<Attempt>::iterator attempt) {
   attempts_.clear();
   preference_timer_.Stop();
   timeout_timer_.Stop();
+  failure_count_ = 0;
+  if (region_selector_) region_selector_->HandleConnection(winner.node);
   on_open_(std::move(winner.web_socket));
 }
 

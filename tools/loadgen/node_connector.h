@@ -9,6 +9,7 @@
 #include "base/io/timer.h"
 #include "tools/loadgen/emulated_web_socket.h"
 #include "tools/loadgen/reconnect_backoff.h"
+#include "tools/loadgen/region_selector.h"
 
 namespace ronde::tools {
 
@@ -24,6 +25,17 @@ class NodeConnector {
   // The references must outlive this object. `all_nodes` must not be empty.
   NodeConnector(Scheduler& scheduler, ClientNetwork& network, const AccessLink& link,
                 const std::vector<SocketAddress>& all_nodes, ReconnectBackoff& backoff, Callback on_open);
+
+  // The nodes are then those of the nearest region. It is selected for each first connection, and again when
+  // connecting has failed twice in a row.
+  void SetRegions(std::vector<RegionSelector::Nodes> regions) {
+    region_selector_ = std::make_unique<RegionSelector>(scheduler_, network_, link_, std::move(regions));
+  }
+  bool HasRegions() const { return region_selector_ != nullptr; }
+  // A node has refused a first join for its load.
+  void HandleRefusedJoin() {
+    if (region_selector_) region_selector_->HandleRefusal();
+  }
 
   // Replaces the nodes to try first.
   void SetStandbys(const std::vector<SocketAddress>& standbys) {
@@ -51,6 +63,11 @@ class NodeConnector {
     bool is_open = false;
   };
 
+  RegionSelector::Nodes GetNodes() const {
+    return region_selector_ ? region_selector_->GetNodes() : all_nodes_;
+  }
+  void LookUpNode(std::optional<HttpRequest> lookup);
+  void RetryAttempts();
   void RestartAttempts();
   void StartSpareAttempts();
   void FailAttempts(bool has_timed_out);
@@ -70,6 +87,8 @@ class NodeConnector {
   std::list<SocketAddress> candidates_;
   std::list<Attempt> attempts_;
   size_t parallel_count_ = 1;
+  std::unique_ptr<RegionSelector> region_selector_;  // Null with one region.
+  int failure_count_ = 0;                            // Since the last connection or selection of a region.
   Timer preference_timer_;
   Timer spare_timer_;
   Timer timeout_timer_;

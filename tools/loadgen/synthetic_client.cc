@@ -5,6 +5,23 @@
 #include "tools/loadgen/dial_order.h"
 
 namespace ronde::tools {
+namespace {
+
+// The SDK's timeout for a first join after a redirect. One across regions takes up to two of their round
+// trips.
+constexpr TimeDelta kMinRegionalJoinTimeout = 2s;
+
+std::vector<RegionSelector::Nodes> ListRegions(const ClientEnvironment& environment) {
+  std::vector<RegionSelector::Nodes> regions;
+  RegionSelector::Nodes nodes = environment.endpoints.http_addresses;
+  for (const WorkloadRegion& region : environment.plan.workload.cluster.regions) {
+    regions.push_back(nodes.first(region.node_count));
+    nodes = nodes.subspan(region.node_count);
+  }
+  return regions;
+}
+
+}  // namespace
 
 SyntheticClient::SyntheticClient(const ClientEnvironment& environment, ClientIndex client_index,
                                  std::vector<const WorkloadEvent*> events, ClientHistory& history,
@@ -32,6 +49,8 @@ SyntheticClient::SyntheticClient(const ClientEnvironment& environment, ClientInd
   }
   connector_.emplace(scheduler_, environment_.network, link_, environment_.endpoints.http_addresses, backoff_,
                      std::bind_front(&SyntheticClient::SendJoin, this));
+  if (environment_.plan.workload.cluster.regions.size() > 1)
+    connector_->SetRegions(ListRegions(environment_));
   if (handover) {
     resume_token_ = handover->resume_token;
     generation_ = handover->generation;
@@ -50,6 +69,7 @@ void SyntheticClient::StartFirstConnection() {
 void SyntheticClient::Retry() {
   if (TryStay()) return;
   const bool was_turned_away = resume_token_.empty() && history_.connections.back().is_refused_for_load;
+  if (was_turned_away && was_node_full_) connector_->HandleRefusedJoin();
   was_turned_away ? StartFirstConnection() : StartConnecting(kParallelReconnectCount);
 }
 
@@ -120,9 +140,11 @@ void SyntheticClient::SendJoin(std::unique_ptr<EmulatedWebSocket> web_socket) {
   JoinMessage join = CreateJoinMessage(environment_, client_index_, resume_token_, ++generation_);
   join.positions = positions_.GetPositions();
   join.is_handover = is_handing_over_;
+  const TimeDelta min_timeout =
+      connector_->HasRegions() && resume_token_.empty() ? kMinRegionalJoinTimeout : 0us;
   joining_session_ = std::make_unique<ClientSession>(
       ClientSession::Client{environment_, history_, link_, media_, positions_, video_handover_},
-      std::move(web_socket), std::move(join), backoff_.GetJoinTimeout(),
+      std::move(web_socket), std::move(join), std::max(backoff_.GetJoinTimeout(), min_timeout),
       ClientSession::Callbacks{
           .on_joined = [this] { HandleJoined(); },
           .on_resume_token =
@@ -175,6 +197,7 @@ TimeDelta SyntheticClient::ComputeRetryDelay(const SessionFailure& failure) {
 void SyntheticClient::HandleFailure(const SessionFailure& failure) {
   const TimeDelta delay = ComputeRetryDelay(failure);
   joining_session_.reset();
+  was_node_full_ = failure.cause != "control_plane_unavailable";
   if (failure.error_code == "unauthenticated") resume_token_.clear();
   if (delay > 0us) return retry_timer_.StartAfter(delay);
   StartConnecting(failure.error_code == "redirect" ? 1 : kParallelReconnectCount);

@@ -64,6 +64,7 @@ class SyntheticClient {
   std::string resume_token_;
   uint32_t generation_ = 0;
   std::optional<VideoHandover> video_handover_;
+  bool was_node_full_ = false;  // At the last failure.
   bool is_handing_over_ = false;
   uint32_t session_generation_ = 0;  // Of `session_`.
   std::unique_ptr<ClientSession> session_;
