@@ -32,6 +32,14 @@ constexpr TimeDelta kMaxClusterClockError = 100ms;
 // Less than a resume takes. A lower value sends more tokens.
 constexpr TimeDelta kLeadTolerance = 5ms;
 
+// One may be down.
+constexpr size_t kUrlsPerRegion = 2;
+
+// Converts "http" to "ws", and "https" to "wss".
+std::string ConvertToSignallingUrl(const std::string& public_url) {
+  return boost::replace_first_copy(public_url, "http", "ws") + "/v1/signal";
+}
+
 Result<Admission> AdmitNewClient(const std::string& token, const KeyRing& token_key,
                                  const EdgeContext& context) {
   Scheduler& scheduler = context.scheduler;
@@ -144,9 +152,23 @@ Admission CreateAdmission(const JoinClaims& claims, Scheduler& scheduler) {
       claims.can_publish};
 }
 
-// Converts "http" to "ws", and "https" to "wss".
-std::string GetSignallingUrl(const NodeRecord& node) {
-  return boost::replace_first_copy(node.public_url, "http", "ws") + "/v1/signal";
+std::string GetSignallingUrl(const NodeRecord& node) { return ConvertToSignallingUrl(node.public_url); }
+
+RegionUrls ListRegionUrls(const CellTable& table, uint64_t seed) {
+  RegionUrls regions;
+  for (const CellRecord& cell : table.GetCells()) {
+    if (cell.state != CellState::kActive) continue;
+    for (const std::string& url : cell.public_urls)
+      regions[cell.region].push_back(ConvertToSignallingUrl(url));
+  }
+  for (auto& [region, urls] : regions) {
+    std::ranges::rotate(urls, urls.begin() + static_cast<ptrdiff_t>(seed % urls.size()));
+    // Evenly spaced, so that they are in different cells.
+    const size_t count = std::min(urls.size(), kUrlsPerRegion);
+    for (size_t index = 1; index < count; ++index) std::swap(urls[index], urls[index * urls.size() / count]);
+    urls.resize(count);
+  }
+  return regions;
 }
 
 std::vector<const NodeRecord*> RankStandbys(const Membership& membership, ParticipantId participant_id) {

@@ -57,6 +57,11 @@ std::vector<std::string> SelectStandbys(const EdgeContext& context, ParticipantI
 
 std::string GetSignallingUrl(const NodeRecord& node);
 
+// Signalling URLs by region.
+using RegionUrls = std::map<std::string, std::vector<std::string>>;
+// Returns a few URLs of each region that has an active cell. `seed` spreads the clients over them.
+RegionUrls ListRegionUrls(const CellTable& table, uint64_t seed);
+
 // A client's composite position moves the timeline that all viewers and the recording share, so it counts
 // only up to the present of the timeline that the client was sent, by the cluster time `now`.
 SourcePositions LimitPositions(SourcePositions positions, const Admission& admission, WallTime now);

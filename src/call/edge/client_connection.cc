@@ -131,6 +131,13 @@ Status ClientConnection::Join(const JoinRequest& join) {
 
 void ClientConnection::StartCellPlacement(const JoinRequest& join) {
   RemoteCells& cells = *host_.context.remote_cells;
+  if (join.selects_region) {
+    const RegionUrls regions = ListRegionUrls(cells.GetTable(), host_.context.scheduler.GenerateRandom());
+    if (regions.size() > 1) {
+      observer_->HandleRegions(regions);
+      return Close();
+    }
+  }
   is_joining_ = true;
   RequestCellPlacement(cells, admission_.call_id,
                        join.allows_redirect && host_.context.placement == PlacementStrategy::kTogether,

@@ -28,6 +28,8 @@ class ClientObserver : public ParticipantObserver {
   virtual void HandleEviction(DepartureReason reason) = 0;
   // Only for a join with `allows_redirect`.
   virtual void HandleRedirect(std::string_view /*url*/) {}
+  // Only for a join with `selects_region`.
+  virtual void HandleRegions(const RegionUrls& /*regions*/) {}
 };
 
 }  // namespace ronde

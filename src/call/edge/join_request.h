@@ -44,6 +44,7 @@ struct JoinRequest {
   bool has_video_orientation = false;
   bool needs_participant_list = false;
   bool allows_redirect = false;
+  bool selects_region = false;  // The client can choose among the regions, and has not yet.
   bool has_signalling_connection = true;
   std::optional<JoinSequence> sequence;  // Only with `token`.
 };

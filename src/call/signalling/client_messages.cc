@@ -101,6 +101,7 @@ JoinRequest ReadJoin(const JsonReader& reader) {
   join.has_video_orientation = reader.ReadBoolean("video_orientation", false);
   join.needs_participant_list = reader.ReadBoolean("list_participants", false);
   join.allows_redirect = reader.ReadBoolean("allow_redirect", false);
+  join.selects_region = reader.ReadBoolean("select_region", false);
   for (const JsonReader& entry : reader.ReadObjects("sources", 3)) {
     SourceDeclaration source = ReadSourceDeclaration(entry);
     for (const SourceDeclaration& earlier : join.sources) {

@@ -174,6 +174,13 @@ std::string FormatLateTiles(std::span<const SourceId> sources) {
 
 std::string FormatRedirect(std::string_view url) { return FormatMessage("redirect", {{"url", url}}); }
 
+std::string FormatRegions(const RegionUrls& regions) {
+  boost::json::array entries;
+  for (const auto& [name, urls] : regions)
+    entries.push_back({{"name", name}, {"urls", boost::json::array(urls.begin(), urls.end())}});
+  return FormatMessage("regions", {{"regions", std::move(entries)}});
+}
+
 std::string FormatInterruption(bool is_interrupted) {
   return is_interrupted ? FormatMessage("interrupted", {{"reason", "home_unreachable"}})
                         : FormatMessage("restored", {});

@@ -26,6 +26,7 @@ std::string FormatSourceError(SourceKind kind, std::string_view cause);
 std::string FormatLayers(SourceKind kind, const std::vector<bool>& active_layers);
 std::string FormatLateTiles(std::span<const SourceId> sources);
 std::string FormatRedirect(std::string_view url);
+std::string FormatRegions(const RegionUrls& regions);
 std::string FormatInterruption(bool is_interrupted);
 std::string FormatReconnect(std::string_view reason);
 // Returns a `reconnect` message that offers a handover to `url`.

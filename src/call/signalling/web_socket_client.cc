@@ -33,6 +33,7 @@ class WebSocketClient final : public ClientObserver {
   void HandleFailure(const Error& error) override { SendMessage(FormatError(error)); }
   void HandleEviction(DepartureReason reason) override { SendMessage(FormatEviction(reason)); }
   void HandleRedirect(std::string_view url) override { SendMessage(FormatRedirect(url)); }
+  void HandleRegions(const RegionUrls& regions) override { SendMessage(FormatRegions(regions)); }
   void HandleCallOverview(const Broadcast<CallOverview>& overview) override {
     SendMessage(overview.GetEncoding(FormatCall));
   }

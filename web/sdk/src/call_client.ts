@@ -13,9 +13,11 @@ import {
   type View,
 } from "./protocol.js";
 import { ReconnectBackoff, waitForRetry } from "./reconnect_policy.js";
+import { RegionSelector, selectFastestUrl } from "./region_selector.js";
 import { RequestQueue } from "./request_queue.js";
 import {
   Redirect,
+  RegionChoice,
   SignallingConnection,
   type SpareStandbys,
   UnansweredJoin,
@@ -30,6 +32,8 @@ const REDIRECT_TIMEOUT_MS = 2000;
 const MIN_HANDOVER_TIMEOUT_MS = 1000;
 // DNS, TCP, TLS and the WebSocket upgrade take up to five.
 const HANDOVER_TIMEOUT_ROUND_TRIPS = 6;
+// Two rounds of the standbys. A client whose region is down then resumes in the nearest one that answers.
+const ATTEMPTS_PER_REGION_SELECTION = 4;
 const STANDBY_PROBE_TIMEOUT_MS = 1000;
 // A slow node may carry out a join this long after the client has given it up.
 const ABANDONED_JOIN_LIFETIME_MS = 10_000;
@@ -84,6 +88,12 @@ export function convertToSignallingUrl(text: string): string {
   return url.href;
 }
 
+/** Returns the one of `urls`, such as one for each region, that has the shortest round trip. */
+export async function selectNearestUrl(urls: string[]): Promise<string> {
+  const signallingUrls = urls.map(convertToSignallingUrl);
+  return urls[signallingUrls.indexOf(await selectFastestUrl(signallingUrls))]!;
+}
+
 /** A client that uses TLS does not fall back to an unencrypted WebSocket. */
 export function isStandbyAllowed(standbyUrl: string, originalUrl: string): boolean {
   return standbyUrl.startsWith("wss:") || !originalUrl.startsWith("wss:");
@@ -96,7 +106,9 @@ function createCancellationError(): RondeError {
 /** One participant's connection. It joins through any node, and moves to a standby when that node fails. */
 export class CallClient {
   readonly requests = new RequestQueue();
-  private readonly url: string;
+  private url: string;
+  /** Set once a node has named several regions. */
+  private regions: RegionSelector | undefined;
   private readonly transportFallback = new TransportFallback();
   private session: Session | undefined;
   private resumeInfo: ResumeInfo = { resume_token: "", standbys: [] };
@@ -184,7 +196,7 @@ export class CallClient {
       const token = await this.fetchToken();
       await cancelledJoins;
       try {
-        return await this.connectFirst(token);
+        return await this.connectToNearestRegion(token);
       } catch (error) {
         if (!(error instanceof RondeError) || error.cause !== "control_plane_unavailable") throw error;
         const delayMs =
@@ -197,10 +209,29 @@ export class CallClient {
     }
   }
 
-  /** Follows one redirect, and returns to the original URL if that node is unavailable. */
-  private async connectFirst(token: string) {
+  private async connectToNearestRegion(token: string) {
     try {
-      return await this.connect([this.url], () => ({ token, allow_redirect: true }), FIRST_JOIN_TIMEOUT_MS);
+      if (!this.regions) return await this.connectFirst(token, true);
+    } catch (error) {
+      if (!(error instanceof RegionChoice)) throw error;
+      const regions = error.regions.map((urls) => urls.filter((url) => this.isUrlAllowed(url)));
+      if (regions.flat().length === 0) return this.connectFirst(token, false);
+      this.regions = new RegionSelector(regions.filter((urls) => urls.length > 0));
+    }
+    return this.regions.joinNearestRegion((url) => {
+      this.url = url;
+      return this.connectFirst(token, false);
+    });
+  }
+
+  /** Follows one redirect, and returns to the original URL if that node is unavailable. */
+  private async connectFirst(token: string, maySelectRegion: boolean) {
+    try {
+      return await this.connect(
+        [this.url],
+        () => ({ token, allow_redirect: true, select_region: maySelectRegion }),
+        FIRST_JOIN_TIMEOUT_MS,
+      );
     } catch (error) {
       if (!(error instanceof Redirect)) throw error;
       const connectOriginal = () => this.connect([this.url], () => ({ token }), FIRST_JOIN_TIMEOUT_MS);
@@ -380,6 +411,10 @@ export class CallClient {
         return this.listener.onMessage(message);
       case "slots":
         return this.listener.onSlots(message.slots, media);
+      case "interrupted":
+        return this.admission ? undefined : this.listener.onReconnecting();
+      case "restored":
+        return this.admission || this.isReconnecting ? undefined : this.listener.onRecovered();
       case "slot_timing":
         return media.addSlotTiming(message);
       case "layers":
@@ -450,6 +485,10 @@ export class CallClient {
       if (delayMs > 0 && !this.hasSilenceEnded()) await waitForRetry(delayMs);
       if (this.hasLeft) return;
       if (failedSession && this.hasSilenceEnded()) return this.stayOnNode(failedSession);
+      if (attemptIndex > 0 && attemptIndex % ATTEMPTS_PER_REGION_SELECTION === 0) {
+        const nearestUrl = await this.regions?.findNearestUrl();
+        if (nearestUrl) urls.splice(0, urls.length, ...new Set([nearestUrl, ...urls]));
+      }
       const startTime = performance.now();
       const attemptUrls = attemptIndex === 0 && preferredUrl ? [preferredUrl] : urls.slice(0, 2);
       joinUrl = undefined;

@@ -1,4 +1,4 @@
-export type { ConnectOptions, TokenSource } from "./call_client.js";
+export { type ConnectOptions, selectNearestUrl, type TokenSource } from "./call_client.js";
 export { type CallPreview, fetchCallPreview } from "./call_preview.js";
 export { RondeError } from "./error.js";
 export type { LocalParticipant } from "./local_participant.js";

@@ -114,7 +114,7 @@ export interface Preview {
 }
 
 export type Credentials =
-  | { token: string; allow_redirect?: boolean }
+  | { token: string; allow_redirect?: boolean; select_region?: boolean }
   | { resume: { token: string; generation: number; positions: Position[]; handover?: boolean } };
 
 export type Request =
@@ -172,6 +172,9 @@ export type NodeMessage =
   | { type: "slots"; slots: Slot[] }
   | { type: "layers"; kind: SourceKind; active: boolean[] }
   | { type: "redirect"; url: string }
+  | { type: "regions"; regions: { name: string; urls: string[] }[] }
+  | { type: "interrupted"; reason: string }
+  | { type: "restored" }
   | { type: "reconnect"; reason: string; handover_url?: string }
   | {
       type: "error";

@@ -10,6 +10,13 @@ export class Redirect extends Error {
   }
 }
 
+/** The node belongs to a deployment with several regions, and asks the client to choose one. */
+export class RegionChoice extends Error {
+  constructor(readonly regions: string[][]) {
+    super(`the deployment has ${regions.length} regions`);
+  }
+}
+
 /** The node may still carry the join out. */
 export class UnansweredJoin extends RondeError {}
 
@@ -101,6 +108,7 @@ export class SignallingConnection {
           this.initialRoundTripMs = Math.min(this.initialRoundTripMs, performance.now() - startTime);
           if (answer.type === answerType) resolve(answer as Answer);
           if (answer.type === "redirect") reject(new Redirect(answer.url));
+          if (answer.type === "regions") reject(new RegionChoice(answer.regions.map(({ urls }) => urls)));
           if (answer.type === "error")
             reject(
               new RondeError(
