@@ -26,7 +26,9 @@ In each case, two situations give the cluster the same inputs and require opposi
 
 One part of CLIENT-22 is a wrong answer with a fix left to try: a WHEP viewer keeps the previous source's picture. The edge could send it a blank keyframe, for which it needs one in each codec. Since then, [a still picture](client_22_static_screen_for_returning_viewer.md#a-still-picture-from-the-ingress-node) has fixed that without a slot.
 
-## Clock steps: 2.14 and FIX-123 are open, and a fix is left to try
+## Clock steps
+
+[FIX-123](fix_123_slew_shortens_gaps.md) and [retention](known_2_14_wrong_cluster_clock.md#retention) were fixed later, by other designs than these.
 
 A composite and each edge's speech track take the cluster clock's offset once, and then run on the monotonic clock. Two of them that start on different sides of a step, or during a slew, disagree. The
 gap between two composites is then wrong. By reading, speech of an edge that starts later is saved, but at the wrong time. Call state that is ordered by sequence numbers changes none of this.

@@ -1,7 +1,7 @@
 #include <fmt/format.h>
 
 #include "base/auth/tokens.h"
-#include "testing/known_issue.h"
+#include "recording/catalog/catalog_format.h"
 #include "tests/integration/api_test_support.h"
 
 namespace ronde::tools {
@@ -9,10 +9,13 @@ namespace {
 
 class ClockStepTest : public ApiTest {
  protected:
+  explicit ClockStepTest(std::optional<TimeDelta> retention = {})
+      : ApiTest(WorkloadCluster{.node_count = kNodeCount, .recording_retention = retention}) {}
+
   // Each monitor restarts with its step, one at a time. The control hosts have the addresses 10.0.0.2
   // to 10.0.0.6.
-  void StepControlHostClocks(TimeDelta step) {
-    for (int index = 0; index < 5; ++index) {
+  void StepControlHostClocks(TimeDelta step, int host_count = 5) {
+    for (int index = 0; index < host_count; ++index) {
       cluster_.KillControlHost(index);
       world_.FindHost(*SocketAddress::Parse(fmt::format("10.0.0.{}:1", index + 2)))->StepWallClock(step);
       ASSERT_TRUE(cluster_.RestartControlHost(index));
@@ -107,9 +110,96 @@ TEST_F(ClockStepTest, TokensExpireByTheCorrectedClocks) {
 
 TEST_F(ClockStepTest, FailoverGapHasItsLength) { EXPECT_GT(MeasureFailoverGap(5s), 400ms); }
 
-TEST_F(ClockStepTest, KnownIssueFailoverGapHasItsLengthDuringASlew) {
+TEST_F(ClockStepTest, FailoverGapHasItsLengthDuringASlew) {
   StepControlHostClocks(-60s);
-  ExpectKnownIssue("FIX-123", MeasureFailoverGap(270s) > 400ms);
+  EXPECT_GT(MeasureFailoverGap(270s), 400ms);
+}
+
+TEST_F(ClockStepTest, VideoAndSpeechFollowASlewWithoutLoss) {
+  constexpr int kTurnCount = 20;
+  constexpr int kTurnPacketCount = 250;
+  StepControlHostClocks(-60s);
+  ScriptedParticipant& alice = Join("alice", 1);
+  const boost::json::value summary = RequestJson("POST", "/v1/recordings", R"({"call_id": "call"})");
+  const std::string path = "/v1/recordings/" + std::string(summary.at("recording_id").as_string());
+  world_.RunFor(2s);
+  for (int turn = 0; turn < kTurnCount; ++turn) {
+    world_.RunFor(1s);
+    for (int count = 0; count < kTurnPacketCount; ++count) {
+      alice.SendAudioPacket();
+      world_.RunFor(20ms);
+    }
+  }
+  RequestJson("POST", path + "/stop");
+  const boost::json::value recording = RequestJson("GET", path);
+  EXPECT_EQ(recording.at("health"), "ok");
+  const TimeDelta stop_time(recording.at("stopped_at_us").as_int64());
+  const boost::json::array& segments = recording.at("segments").as_array();
+  EXPECT_LT(std::chrono::abs(TimeDelta(segments.back().at("end_us").as_int64()) - stop_time), 100ms);
+  for (const boost::json::value& segment : segments) {
+    const TimeDelta duration(segment.at("end_us").as_int64() - segment.at("start_us").as_int64());
+    EXPECT_NEAR(segment.at("frame_count").as_int64(), ToSeconds(duration) * 30, 0.2);
+  }
+  const std::string recording_id(summary.at("recording_id").as_string());
+  const Result<StoredRecording> stored =
+      DecodeEntry(world_.GetMetadataService().ReadRange({GetRecordKey(recording_id)}).at(0));
+  const Ledger& track = stored->record.ledgers.back();
+  ASSERT_TRUE(track.IsTrack());
+  EXPECT_LT(std::chrono::abs(track.end_time->time_since_epoch() - stop_time), 100ms);
+}
+
+// One recording, which has just stopped and is kept for 2 minutes.
+class RetentionClockTest : public ClockStepTest {
+ protected:
+  RetentionClockTest() : ClockStepTest(2min) {}
+
+  void CreateRecording() {
+    Join("alice", 1);
+    RequestJson("POST", "/v1/recordings", R"({"call_id": "call"})");
+    world_.RunFor(3s);
+    RequestJson("POST", "/v1/calls/call/end");
+    stop_time_ = client_host_.GetNow();
+  }
+  void ExpectDeletionAfterRetention() {
+    world_.RunFor(stop_time_ + 110s - client_host_.GetNow());
+    EXPECT_EQ(CountRecordings(), 1);
+    world_.RunFor(25s);
+    EXPECT_EQ(CountRecordings(), 0);
+  }
+  size_t CountRecordings() { return RequestJson("GET", "/v1/recordings").at("recordings").as_array().size(); }
+
+  Timestamp stop_time_;
+};
+
+TEST_F(RetentionClockTest, IgnoresAForwardStepAlsoAfterARestart) {
+  CreateRecording();
+  StepControlHostClocks(1000h, 3);
+  world_.RunFor(15s);
+  RestartAllNodes(EventDisk::kKept);
+  ExpectDeletionAfterRetention();
+}
+
+TEST_F(RetentionClockTest, IgnoresAStepAndItsCorrection) {
+  CreateRecording();
+  StepControlHostClocks(1000h);
+  world_.RunFor(15s);
+  StepControlHostClocks(-1000h);
+  ExpectDeletionAfterRetention();
+}
+
+TEST_F(RetentionClockTest, KeepsARecordingThatWrongClocksHaveDated) {
+  StepControlHostClocks(-1000h, 3);
+  CreateRecording();
+  StepControlHostClocks(1000h, 3);
+  ExpectDeletionAfterRetention();
+}
+
+TEST_F(RetentionClockTest, CountsTheTimeInWhichNoNodeRan) {
+  CreateRecording();
+  for (int index = 0; index < kNodeCount; ++index) cluster_.KillNode(index);
+  world_.RunFor(60s);
+  for (int index = 0; index < kNodeCount; ++index) ASSERT_TRUE(cluster_.RestartNode(index, EventDisk::kKept));
+  ExpectDeletionAfterRetention();
 }
 
 }  // namespace

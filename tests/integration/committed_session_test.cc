@@ -188,6 +188,26 @@ TEST_F(CommittedSessionTest, DrainWaitsForAnUncommittedLeave) {
   EXPECT_THAT(DescribeEvents(), ::testing::Contains("participant.left alice left"));
 }
 
+TEST_F(CommittedSessionTest, UnregisteredNodeRefusesAJoinForTheControlPlane) {
+  store_.SetAvailable(false);
+  cluster_.KillNode(1);
+  ASSERT_TRUE(cluster_.RestartNode(1, EventDisk::kKept));
+  world_.RunFor(2s);
+  ExpectRetryableRefusal(AddParticipant("alice"), 1);
+}
+
+TEST_F(CommittedSessionTest, StartIsRefusedPromptlyWithoutEtcdAndTheController) {
+  Join("probe", 0);
+  const int controller_index = FindController();
+  api_node_index_ = (controller_index + 1) % kNodeCount;
+  store_.SetAvailable(false);
+  cluster_.KillNode(controller_index);
+  const Timestamp start_time = client_host_.GetNow();
+  EXPECT_EQ(RequestJson("POST", "/v1/recordings", R"({"call_id": "call"})", 503).at_pointer("/error/cause"),
+            "control_plane_unavailable");
+  EXPECT_LT(client_host_.GetNow() - start_time, 5s);
+}
+
 TEST_F(CommittedSessionTest, SessionEndsAfterTheLossOfAllNodesWithTheirDisks) {
   Join("alice", 0);
   world_.RunFor(2s);

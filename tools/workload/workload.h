@@ -59,11 +59,12 @@ struct WorkloadCluster {
   std::optional<int> node_core_count;      // Absent: the nodes share the machine's cores.
   std::optional<DataRate> node_link_rate;  // Limits each node's output.
   WorkloadEncoder encoder = WorkloadEncoder::kSynthetic;
-  bool has_explicit_encoder_slots = false;  // The file sets `encoder_slots`.
-  int stored_recording_count = 0;           // Closed before a simulation starts.
-  std::optional<int> node_packet_rate;      // Sent and received per second, in a simulation.
-  std::vector<WorkloadRegion> regions;      // Empty for a single cell.
-  std::vector<RegionLink> region_links;     // One for each pair of regions.
+  bool has_explicit_encoder_slots = false;       // The file sets `encoder_slots`.
+  int stored_recording_count = 0;                // Closed before a simulation starts.
+  std::optional<int> node_packet_rate;           // Sent and received per second, in a simulation.
+  std::optional<TimeDelta> recording_retention;  // For tests.
+  std::vector<WorkloadRegion> regions;           // Empty for a single cell.
+  std::vector<RegionLink> region_links;          // One for each pair of regions.
 
   int CountCells() const {
     int count = regions.empty() ? 1 : 0;

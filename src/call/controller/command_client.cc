@@ -14,6 +14,8 @@ namespace {
 constexpr BackoffPolicy kRetryPolicy{.initial_delay = 30ms, .max_delay = 250ms};
 // Outlasts the controller's wait for a commit. A request that a partition has dropped is then repeated.
 constexpr TimeDelta kAttemptTimeout = 2500ms;
+// Outlasts the election of an etcd leader.
+constexpr TimeDelta kProbeDelay = 2s;
 
 }  // namespace
 
@@ -23,6 +25,7 @@ Task<Result<CommandResponse>> ExecuteCommand(const ControllerContext& context, C
   const CommandRequest request{call_id, std::move(action), scheduler.GenerateRandom() | 1,
                                scheduler.GetWallTime()};
   const Timestamp deadline = scheduler.GetNow() + request.GetTimeout();
+  const Timestamp probe_time = scheduler.GetNow() + kProbeDelay;
   for (Backoff backoff(kRetryPolicy);;) {
     const NodeId node_id = SelectController(context.membership, call_id).id;
     Channel<Result<CommandResponse>> responses;
@@ -33,6 +36,12 @@ Task<Result<CommandResponse>> ExecuteCommand(const ControllerContext& context, C
     const Error& error = response.GetError();
     if (!error.cause.empty() || (error.code != ErrorCode::kUnavailable && error.code != ErrorCode::kTimeout))
       co_return error;
+    // A controller that has lost its registration, or has failed, is not replaced while etcd is down.
+    if (scheduler.GetNow() >= probe_time) {
+      const Result<CallRecord> record = co_await ReadStoredCall(context, call_id);
+      if (!record && record.GetError().code == ErrorCode::kUnavailable)
+        co_return MakeControlPlaneError(record.GetError().message);
+    }
     const TimeDelta delay = backoff.TakeDelay(scheduler);
     if (scheduler.GetNow() + delay >= deadline) {
       co_return MakeControlPlaneError(

@@ -12,6 +12,7 @@ namespace {
 constexpr TimeDelta kMinRestoredStep = 50ms;
 // A monitor that has not restored its clock by then is followed.
 constexpr TimeDelta kRestoreTimeout = 1s;
+constexpr size_t kMaxStepCount = 64;
 
 }  // namespace
 
@@ -36,7 +37,13 @@ std::optional<RestoreClockMessage> ClusterClock::AddSample(const SocketAddress& 
   // An offset moves only as far as a sample requires, so a slow reply does not disturb it.
   monitor.offset = std::clamp(monitor.offset, min_offset, max_offset);
   monitor.host_offset = monitor.offset - reply.clock_lead_ms * 1ms;
-  median_offset_ = ComputeMedian(&MonitorClock::offset);
+  const TimeDelta median_offset = ComputeMedian(&MonitorClock::offset);
+  // A first sample changes only this node's knowledge of the clock.
+  if (!is_first_sample && std::chrono::abs(median_offset - GetOffset()) >= ClockStep::kMinSize) {
+    if (steps_.size() == kMaxStepCount) steps_.erase(steps_.begin());
+    steps_.push_back({GetWallTime(), WallTime(GetNow().time_since_epoch() + median_offset)});
+  }
+  median_offset_ = median_offset;
   return std::nullopt;
 }
 
@@ -64,6 +71,11 @@ TimeDelta ClusterClock::GetOffset() const {
 WallTime GetExternalTime(const Scheduler& scheduler) {
   const auto* clock = dynamic_cast<const ClusterClock*>(&scheduler);
   return clock != nullptr ? clock->GetHostTime() : scheduler.GetWallTime();
+}
+
+std::vector<ClockStep> ListClockSteps(const Scheduler& scheduler) {
+  const auto* clock = dynamic_cast<const ClusterClock*>(&scheduler);
+  return clock != nullptr ? clock->GetSteps() : std::vector<ClockStep>();
 }
 
 }  // namespace ronde

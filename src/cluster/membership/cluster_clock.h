@@ -2,12 +2,25 @@
 
 #include <map>
 #include <optional>
+#include <vector>
 
 #include "base/io/scheduler.h"
 #include "base/io/socket_address.h"
 #include "cluster/membership/membership_protocol.h"
 
 namespace ronde {
+
+// The cluster clock has jumped from `previous_time` to `next_time`.
+struct ClockStep {
+  // A smaller step is not listed.
+  static constexpr TimeDelta kMinSize = 1min;
+
+  WallTime previous_time;
+  WallTime next_time;
+
+  bool operator==(const ClockStep&) const = default;
+  RONDE_SERIALIZE(previous_time, next_time)
+};
 
 // A view of a scheduler whose wall time is the median of the monitors' wall clocks, so that the nodes agree
 // on it whatever their own clocks show. A monitor that stops answering keeps its last offset.
@@ -24,6 +37,8 @@ class ClusterClock final : public Scheduler {
   WallTime GetWallTime() const override;
   // The median of the control hosts' clocks. It follows a backward step that `GetWallTime` slews.
   WallTime GetHostTime() const;
+  // The latest ones since this object was created, the oldest first.
+  const std::vector<ClockStep>& GetSteps() const { return steps_; }
   uint64_t GenerateRandom() override { return scheduler_.GenerateRandom(); }
   TaskId ScheduleTask(Timestamp deadline, std::function<void()> task) override {
     return scheduler_.ScheduleTask(deadline, std::move(task));
@@ -46,10 +61,13 @@ class ClusterClock final : public Scheduler {
   Scheduler& scheduler_;
   std::map<SocketAddress, MonitorClock> monitors_;
   std::optional<TimeDelta> median_offset_;
+  std::vector<ClockStep> steps_;
 };
 
 // For times that another system compares with its own clock, such as a token's expiry. Returns `GetHostTime`
 // of a ClusterClock, and the wall time of any other scheduler.
 WallTime GetExternalTime(const Scheduler& scheduler);
+// Returns `GetSteps` of a ClusterClock, and nothing for any other scheduler.
+std::vector<ClockStep> ListClockSteps(const Scheduler& scheduler);
 
 }  // namespace ronde

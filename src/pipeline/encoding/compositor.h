@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/io/clock_drift.h"
 #include "pipeline/encoding/picture_producer.h"
 #include "pipeline/encoding/rendition_output.h"
 #include "pipeline/encoding/tile_state.h"
@@ -61,8 +62,9 @@ class Compositor : public PictureProducer {
   std::vector<Tile*> visible_tiles_;
   std::vector<SceneTile> name_tiles_;
   Timestamp last_input_time_;
-  // From the monotonic clock to the composite's timeline. It never decreases.
+  // From the monotonic clock to the composite's timeline.
   TimeDelta clock_offset_;
+  ClockDrift clock_drift_{environment_.scheduler};
   CaptureTime last_capture_time_;
   // The capture time of the first picture after a handover.
   Timestamp catch_up_deadline_;

@@ -204,7 +204,8 @@ bool RecordingRecord::MarkLostSpeech(const LostSpeech& speech) {
     const bool is_same_failure =
         speech.edge_node || end_time - kSpeakerResumeDuration + kMaxRecoveryLead >= speech.end_time;
     if ((ledger.HasFailed() && is_same_failure) || ledger.open_time == speech.start_time) return false;
-    open_time = std::max(open_time, end_time);
+    // An unknown edge may have had speech while another still had a ledger.
+    if (speech.edge_node) open_time = std::max(open_time, end_time);
   }
   if (deletion_time || open_time >= std::min(speech.end_time, stop_time.value_or(WallTime::max())))
     return false;

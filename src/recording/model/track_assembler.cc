@@ -64,6 +64,13 @@ void TrackAssembler::MarkDroppedPacket(const Frame& packet, CaptureTime arrival_
         std::min(drop_start_time_, packet.position.capture_time + *speaker->second.transit_time);
 }
 
+void TrackAssembler::ShiftTimeline(TimeDelta shift) {
+  for (auto& [key, speaker] : speakers_) {
+    if (speaker.transit_time) *speaker.transit_time += shift;
+    for (Arrival& arrival : speaker.arrivals) arrival.time += shift;
+  }
+}
+
 Segment TrackAssembler::CutSegment(CaptureTime min_time, CaptureTime now, bool is_last,
                                    std::vector<std::string>& identities) {
   std::erase_if(speakers_, [&](const auto& entry) {

@@ -17,6 +17,8 @@ class TrackAssembler {
   void AddPacket(const std::string& identity, const FramePointer& packet, bool is_selected, CaptureTime now);
   // The next segment reports the loss, and starts no later than `packet` would have played.
   void MarkDroppedPacket(const Frame& packet, CaptureTime arrival_time);
+  // Later `now` arguments are greater by `shift`. Each speaker follows in a pause, so no speech is dropped.
+  void ShiftTimeline(TimeDelta shift);
   // True if a packet at the speech level is waiting.
   bool HasSpeech() const { return speech_packet_count_ > 0; }
   // Returns the packets whose time is known, except those before `min_time`. With `is_last`, those are all.

@@ -196,5 +196,27 @@ TEST_F(TrackAssemblerTest, KeepsOnlyTheSpeechOfAMicrophoneThatNobodyHears) {
   EXPECT_EQ(MeasureOffsetsMs(5s, /*max_dropped_count=*/100, /*is_selected=*/false).size(), 50 + 15);
 }
 
+TEST_F(TrackAssemblerTest, FollowsAShiftOfTheTimelineOnlyInAPause) {
+  ScheduleSpeech(0s, 20s);
+  ScheduleSpeech(21s, 22s);
+  TrackAssembler assembler;
+  TimeDelta shift{};
+  std::vector<CaptureTime> times;
+  for (const auto& [time, packet] : arrivals) {
+    assembler.AddPacket("a", packet, /*is_selected=*/true, kOrigin + time + shift);
+    if (time % 4s == 2s) {
+      shift -= 20ms;
+      assembler.ShiftTimeline(-20ms);
+    }
+    std::vector<std::string> identities;
+    const Segment segment = assembler.CutSegment(kOrigin, kOrigin + time + shift, false, identities);
+    SpeechTracks tracks = *DecodeTrackSegment(segment.data);
+    for (const auto& saved_packet : tracks["a"]) times.push_back(saved_packet.time);
+  }
+  ASSERT_EQ(times.size(), arrivals.size());
+  EXPECT_EQ(times[999], kOrigin + 19980ms);
+  EXPECT_EQ(times[1000], kOrigin + 21s - 100ms);
+}
+
 }  // namespace
 }  // namespace ronde

@@ -5,6 +5,7 @@
 #include "recording/catalog/purge_time.h"
 #include "recording/repair/replica_client.h"
 #include "recording/service/recording_control.h"
+#include "recording/service/retention_clock.h"
 #include "recording/writer/archive_writer.h"
 
 namespace ronde {
@@ -34,10 +35,12 @@ Task<bool> AreFilesDeleted(RecordingContext& context, StoredRecording tombstone)
   co_return true;
 }
 
-bool HasExpired(const StoredRecording& stored, std::optional<TimeDelta> retention, WallTime now) {
+bool HasExpired(const StoredRecording& stored, std::optional<TimeDelta> retention, WallTime now,
+                std::span<const ClockStep> steps) {
   const RecordingRecord& record = stored.record;
-  if (IsArchivePage(stored.id)) retention = kMaxBackupAge;
-  return retention && !record.deletion_time && record.stop_time && now - *record.stop_time >= *retention;
+  if (record.deletion_time || !record.stop_time) return false;
+  if (IsArchivePage(stored.id)) return now - *record.stop_time >= kMaxBackupAge;
+  return retention && MeasureAge(*record.stop_time, now, steps) >= *retention;
 }
 
 Task<Status> DeleteExpiredRecording(RecordingContext& context, RecordingId recording_id) {
@@ -90,9 +93,15 @@ Task<Status> SweepRange(RecordingContext& context, UploadScheduler* uploads, Cat
     spdlog::error("event=recording_record_unreadable recording_id={} error={:?}", recording_id,
                   error.message);
   }
+  Result<std::vector<ClockStep>> steps = std::vector<ClockStep>();
+  const std::vector<ClockStep> observed_steps = ListClockSteps(context.scheduler);
+  if (retention || !observed_steps.empty())
+    steps = co_await SynchronizeClockSteps(context.catalog, context.scheduler);
+  if (!steps) co_return steps.GetError();
+  const WallTime now = context.scheduler.GetWallTime();
+  if (ListClockSteps(context.scheduler) != observed_steps) co_return kOk;
   for (const StoredRecording& stored : range.recordings) {
-    const WallTime now = context.scheduler.GetWallTime();
-    if (HasExpired(stored, retention, now)) {
+    if (HasExpired(stored, retention, now, *steps)) {
       std::ignore = co_await DeleteExpiredRecording(context, stored.id);
       continue;
     }

@@ -39,6 +39,7 @@ void TrackRecorder::WritePacket(const std::string& identity, const FramePointer&
   if (!session_->first_packet_time) {
     session_->clock_offset =
         scheduler_.GetWallTime().time_since_epoch() - scheduler_.GetNow().time_since_epoch();
+    session_->clock_drift.emplace(scheduler_);
     session_->first_packet_time = GetNow();
   }
   session_->assembler.AddPacket(identity, packet, is_selected, GetNow());
@@ -88,6 +89,9 @@ void TrackRecorder::FinishWriter() {
 void TrackRecorder::HandleTick() {
   const std::shared_ptr<RecordingWriter> writer = session_->writer.lock();
   if (!writer || writer->IsFinished()) return timer_.Stop();
+  const TimeDelta correction = session_->clock_drift->TakeCorrection(kAudioPacketDuration);
+  session_->clock_offset += correction;
+  session_->assembler.ShiftTimeline(correction);
   if (session_->segment_count + 1 == kMaxLedgerSegments) {
     FinishWriter();
     StartWriter(GetNow());

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "base/io/clock_drift.h"
 #include "media/model/recording_sink.h"
 #include "recording/model/track_assembler.h"
 #include "recording/writer/recording_writer.h"
@@ -31,6 +32,7 @@ class TrackRecorder : public SpeechSink {
     TrackAssembler assembler;
     std::optional<CaptureTime> first_packet_time;
     TimeDelta clock_offset{};  // From the monotonic clock to the recording's timeline.
+    std::optional<ClockDrift> clock_drift;
     CaptureTime min_time;
     bool has_started = false;
     uint64_t held_packet_count = 0;  // Before that.

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/auth/tokens.h"
+#include "call/protocol/control_plane_error.h"
 #include "call/signalling/node_messages.h"
 #include "call/signalling/web_socket_client.h"
 #include "cluster/metadata/node_metadata_store.h"
@@ -12,6 +13,9 @@
 
 namespace ronde {
 namespace {
+
+// With a working control plane. Until then, a refusal has no retry time, which would delay a failover.
+constexpr TimeDelta kMaxRegistrationDuration = 1s;
 
 std::string_view GetPath(std::string_view target) { return target.substr(0, target.find('?')); }
 
@@ -34,6 +38,7 @@ Node::Node(NodeConfig config, ClusterKeyRings keys, NodeEnvironment environment)
 Node::~Node() = default;
 
 void Node::StartRegistration() {
+  registration_start_time_ = environment_.scheduler.GetNow();
   messenger_ = std::make_unique<Messenger>(environment_.scheduler, environment_.peer_socket,
                                            keys_.cluster_key, environment_.counters);
   metadata_store_ = std::make_unique<NodeMetadataStore>(
@@ -146,9 +151,11 @@ void Node::AcceptWebSocket(std::string_view target, std::unique_ptr<WebSocket> w
   if (is_signalling && incarnation_)
     return AcceptSignallingClient(incarnation_->GetEdge(), std::move(web_socket));
   web_socket->SetCallbacks({[](std::string_view) {}, [] {}});
-  web_socket->SendMessage(
-      FormatError(is_signalling ? MakeUnregisteredError()
-                                : Error{ErrorCode::kNotFound, "the signalling path is /v1/signal"}));
+  Error error = MakeUnregisteredError();
+  if (environment_.scheduler.GetNow() - registration_start_time_ >= kMaxRegistrationDuration)
+    error = MakeControlPlaneError(error.message);
+  if (!is_signalling) error = {ErrorCode::kNotFound, "the signalling path is /v1/signal"};
+  web_socket->SendMessage(FormatError(error));
 }
 
 }  // namespace ronde

@@ -80,6 +80,7 @@ class Node : public HttpService {
   // Returns the routes of the HTTP API, as "METHOD path". The node must be registered.
   std::vector<std::string> ListRoutes() const;
 
+  Timestamp registration_start_time_;
   // Null while the node is not registered.
   NodeIncarnation* FindIncarnation() const { return incarnation_.get(); }
 
