@@ -3,6 +3,23 @@
 #include <algorithm>
 
 namespace ronde::tools {
+namespace {
+
+std::vector<CellPresence> MergePresences(std::vector<CellPresence> presences) {
+  std::ranges::sort(presences, {}, [](const CellPresence& presence) {
+    return std::pair(presence.cell_index, presence.start);
+  });
+  std::vector<CellPresence> merged;
+  for (const CellPresence& presence : presences) {
+    if (merged.empty() || merged.back().cell_index != presence.cell_index ||
+        merged.back().end < presence.start)
+      merged.push_back(presence);
+    merged.back().end = std::max(merged.back().end, presence.end);
+  }
+  return merged;
+}
+
+}  // namespace
 
 std::optional<int> CallScope::FindHomeCell(RunTime time) const {
   const auto home = std::ranges::lower_bound(homes, time, {}, &CellPresence::end);
@@ -61,6 +78,7 @@ CallScope CallScopeIndex::CreateScope(const PlannedCall& call) const {
       first_attempt_time.reset();
     }
   }
+  scope.edges = MergePresences(std::move(scope.edges));
   for (const CellPresence& home : scope.homes)
     scope.region_indexes.insert(layout_.GetCell(home.cell_index).region_index);
   return scope;

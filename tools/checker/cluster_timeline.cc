@@ -301,21 +301,30 @@ std::set<NodeId> ClusterTimeline::FindNodesOrOverloadedOnes(EventFilter filter, 
   return nodes;
 }
 
+bool ClusterTimeline::HasEventOnNode(EventFilter filter, NodeId node_id, RunTime start, RunTime end) const {
+  return std::ranges::any_of(faults_.events, [&](const NodeEventRecord& event) {
+    return IsInEffect(event, start, end) && filter(GetDefinition(event)) &&
+           std::ranges::count(event.node_ids, node_id) > 0;
+  });
+}
+
 bool ClusterTimeline::CanStopNode(NodeId node_id, RunTime start, RunTime end) const {
-  return FindNodesOrOverloadedOnes(CanStopWriter, start, end).contains(node_id);
+  const auto no_event = [](const WorkloadEvent&) { return false; };
+  return HasEventOnNode(CanStopWriter, node_id, start, end) ||
+         FindNodesOrOverloadedOnes(no_event, start, end).contains(node_id);
 }
 
 bool ClusterTimeline::CanDelayPackets(NodeId node_id, RunTime start, RunTime end) const {
-  return FindNodes(AffectsPackets, start, end).contains(node_id);
+  return HasEventOnNode(AffectsPackets, node_id, start, end);
 }
 
 bool ClusterTimeline::CanDisconnectNode(NodeId node_id, RunTime start, RunTime end) const {
-  return FindNodes(DisconnectsNode, start, end).contains(node_id);
+  return HasEventOnNode(DisconnectsNode, node_id, start, end);
 }
 
 bool ClusterTimeline::IsDraining(NodeId node_id, RunTime time) const {
   const auto is_drain = [](const WorkloadEvent& event) { return event.action == EventAction::kDrainNode; };
-  return FindNodes(is_drain, time, time).contains(node_id);
+  return HasEventOnNode(is_drain, node_id, time, time);
 }
 
 int ClusterTimeline::CountWritableNodes(RunTime time) const {

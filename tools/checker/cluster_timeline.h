@@ -118,6 +118,7 @@ class ClusterTimeline {
   }
 
   std::vector<const NodeEventRecord*> FindEvents(EventFilter filter, RunTime start, RunTime end) const;
+  bool HasEventOnNode(EventFilter filter, NodeId node_id, RunTime start, RunTime end) const;
   std::set<NodeId> FindNodes(EventFilter filter, RunTime start, RunTime end) const;
   std::set<NodeId> FindNodesOrOverloadedOnes(EventFilter filter, RunTime start, RunTime end) const;
   bool IsLeaseUnobtainableInCell(int cell_index, RunTime start, RunTime end) const;

@@ -96,7 +96,9 @@ RunAnalysis AnalyzeRun(const RunHistory& history) {
     recordings.at(recording.call_index) = &recording;
   for (const SampledCall& call : ListSampledCalls(history)) {
     AddSampledCall(call, findings, [&] {
-      const PlannedCall& planned_call = call.late_part ? *call.late_part : plan.calls[call.call_index];
+      const PlannedCall& planned_call = call.late_part      ? *call.late_part
+                                        : call.sampled_part ? *call.sampled_part
+                                                            : plan.calls[call.call_index];
       const ClusterTimeline call_cluster(cluster, scopes.CreateScope(planned_call));
       AddRouteFaults(plan, planned_call, call_cluster, links);
       const CallRecord record(history, links, call_cluster, planned_call);

@@ -56,12 +56,18 @@ std::vector<SampledCall> ListSampledCalls(const RunHistory& history) {
     const std::vector<ClientIndex>& clients = plan.calls[index].client_indexes;
     auto late_part = late_parts.extract(index);
     const bool has_media = late_part || history.HasMedia(plan.calls[index]);
-    get_sampled_clients(index).AddCases(has_media ? std::ssize(clients) : 0, std::ssize(clients));
+    const auto lacks_media = [&](ClientIndex client_index) {
+      return !history.clients[client_index].has_media;
+    };
+    const int64_t omitted_count = late_part ? 0 : std::ranges::count_if(clients, lacks_media);
+    get_sampled_clients(index).AddCases(std::ssize(clients) - omitted_count, std::ssize(clients));
     if (!has_media) continue;
     calls.push_back(
         {.call_index = index,
          .is_faulted = std::ranges::binary_search(history.simulation.faulted_call_indexes, index)});
     if (late_part) calls.back().late_part = std::move(late_part.mapped());
+    if (omitted_count > 0)
+      std::erase_if(calls.back().sampled_part.emplace(plan.calls[index]).client_indexes, lacks_media);
   }
   for (SampledCall& call : calls)
     call.weight = 1 / get_sampled_clients(call.call_index).GetShare().value_or(1);

@@ -14,6 +14,8 @@ struct SampledCall {
   uint32_t call_index = 0;
   // Set if the media started late: the call as if it had started then.
   std::optional<PlannedCall> late_part;
+  // Set if only some of its viewers have media: the call without the others.
+  std::optional<PlannedCall> sampled_part;
   bool is_faulted = false;
   // The number of the run's participants that each of its participants stands for.
   double weight = 1;

@@ -153,7 +153,8 @@ struct ClientHistory {
   // Counts audio and video RTP packets that were received at `time`, without padding.
   void CountReceivedPackets(RunTime time, uint32_t packet_count);
 
-  // False outside the sample of --media-share. It applies to whole calls.
+  // False outside the sample of --media-share. It applies to whole calls, except to the viewers of a very
+  // large one.
   bool has_media = true;
   std::vector<ConnectionRecord> connections;
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <string>
 #include <utility>
@@ -88,7 +89,9 @@ struct RunHistory {
       : plan(std::move(run_plan)), mode(run_mode), clients(plan.clients.size()) {}
 
   bool HasMedia(const PlannedCall& call) const {
-    return call.client_indexes.empty() || clients[call.client_indexes.front()].has_media;
+    return call.client_indexes.empty() || std::ranges::any_of(call.client_indexes, [this](ClientIndex index) {
+             return clients[index].has_media;
+           });
   }
 
   RunPlan plan;

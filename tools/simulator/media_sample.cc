@@ -29,6 +29,49 @@ constexpr size_t kMaxUniformCallSize = 2500;
 constexpr double kMaxUniformBudgetShare = 0.3;
 constexpr double kMaxNamedBudgetShare = 0.85;
 
+double EstimatePartBytes(const RunPlan& plan, const PlannedCall& call, RunTime start_time,
+                         bool (*has_media)(const PlannedClient&)) {
+  const size_t camera_count = std::ranges::count_if(
+      call.client_indexes, [&](ClientIndex index) { return plan.clients[index].has_camera; });
+  const TimeDelta duration = std::max(call.end_time - std::max(call.start_time, start_time), 0us);
+  double bytes = call.is_recorded ? kBytesPerRecordedSecond * ToSeconds(duration) : 0;
+  for (const ClientIndex index : call.client_indexes) {
+    const PlannedClient& client = plan.clients[index];
+    if (client.leave_time <= start_time || !has_media(client)) continue;
+    const size_t stream_count = client.kind == ClientKind::kBrowser ? std::min(camera_count, kMaxStreamCount)
+                                : client.kind == ClientKind::kRoom  ? kStreamsPerComposite
+                                                                    : 1;
+    bytes += kBytesPerClient + ToSeconds(client.leave_time - std::max(client.join_time, start_time)) *
+                                   (kBytesPerClientSecond + kBytesPerStreamSecond * stream_count);
+  }
+  return bytes;
+}
+
+// A node sends its packets to every room.
+bool IsNeededForMedia(const PlannedClient& client) {
+  return !client.is_muted || client.kind == ClientKind::kRoom;
+}
+
+// Gives media to the senders and rooms of a call that is too large to have it in full, and to an evenly
+// spaced part of its other viewers.
+void SelectViewers(uint32_t call_index, RunHistory& history, MediaSample& sample) {
+  const RunPlan& plan = history.plan;
+  const PlannedCall& call = plan.calls[call_index];
+  const double budget_bytes = kMaxNamedBudgetShare * sample.remaining_bytes;
+  const double needed_bytes = EstimatePartBytes(plan, call, {}, IsNeededForMedia);
+  if (needed_bytes > budget_bytes) return;
+  const double share = (budget_bytes - needed_bytes) / (EstimateMediaBytes(plan, call_index) - needed_bytes);
+  double credit = 0;
+  for (const ClientIndex index : call.client_indexes) {
+    const bool is_needed = IsNeededForMedia(plan.clients[index]);
+    if (!is_needed) credit += share;
+    history.clients[index].has_media = is_needed || credit >= 1;
+    if (credit >= 1) credit -= 1;
+  }
+  sample.calls_without_media.erase(call.call_id);
+  sample.remaining_bytes -= budget_bytes;
+}
+
 // Returns the calls that events name, with the time from which each needs media.
 std::map<uint32_t, RunTime> ListRequiredStartTimes(const RunPlan& plan) {
   std::map<uint32_t, RunTime> start_times;
@@ -61,22 +104,8 @@ void SelectLateCalls(const std::map<uint32_t, RunTime>& start_times, MediaSample
 }  // namespace
 
 double EstimateMediaBytes(const RunPlan& plan, uint32_t call_index, RunTime start_time) {
-  const PlannedCall& call = plan.calls[call_index];
-  const std::vector<ClientIndex>& client_indexes = call.client_indexes;
-  const size_t camera_count = std::ranges::count_if(
-      client_indexes, [&](ClientIndex index) { return plan.clients[index].has_camera; });
-  const TimeDelta duration = std::max(call.end_time - std::max(call.start_time, start_time), 0us);
-  double bytes = call.is_recorded ? kBytesPerRecordedSecond * ToSeconds(duration) : 0;
-  for (const ClientIndex index : client_indexes) {
-    const PlannedClient& client = plan.clients[index];
-    if (client.leave_time <= start_time) continue;
-    const size_t stream_count = client.kind == ClientKind::kBrowser ? std::min(camera_count, kMaxStreamCount)
-                                : client.kind == ClientKind::kRoom  ? kStreamsPerComposite
-                                                                    : 1;
-    bytes += kBytesPerClient + ToSeconds(client.leave_time - std::max(client.join_time, start_time)) *
-                                   (kBytesPerClientSecond + kBytesPerStreamSecond * stream_count);
-  }
-  return bytes;
+  return EstimatePartBytes(plan, plan.calls[call_index], start_time,
+                           [](const PlannedClient&) { return true; });
 }
 
 double GetMaxMediaBudget(const RunPlan& plan) {
@@ -125,7 +154,14 @@ MediaSample SelectMediaSample(double media_share, RunHistory& history, double bu
   }
   sample.remaining_bytes = budget_bytes - std::min(used_bytes, kMaxUniformBudgetShare * budget_bytes) -
                            (starts_late ? 0 : named_bytes);
-  if (starts_late) SelectLateCalls(ListRequiredStartTimes(plan), sample);
+  if (!starts_late) return sample;
+  const std::map<uint32_t, RunTime> start_times = ListRequiredStartTimes(plan);
+  for (const auto& [index, time] : start_times) {
+    if (sample.calls_without_media.contains(plan.calls[index].call_id) &&
+        EstimateMediaBytes(plan, index, time) > sample.remaining_bytes)
+      SelectViewers(index, history, sample);
+  }
+  SelectLateCalls(start_times, sample);
   return sample;
 }
 

@@ -42,7 +42,7 @@ double GetDefaultMediaShare(const RunPlan& plan);
 
 // Selects `media_share` of each group's calls, and the calls that events name. If those exceed
 // `budget_bytes`, their media starts shortly before the event. If they still do, an evenly spaced part of
-// them gets media.
+// them gets media, or of the viewers of a single call.
 MediaSample SelectMediaSample(double media_share, RunHistory& history,
                               double budget_bytes = kDefaultMediaBudget);
 

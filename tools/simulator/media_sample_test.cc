@@ -35,15 +35,37 @@ RunPlan CreatePlan(std::string_view events) {
   return *CreateRunPlan(*workload);
 }
 
-boost::json::value SimulateSample(std::string_view events, double media_budget_bytes = kDefaultMediaBudget) {
+boost::json::value SimulateSample(std::string_view events, double media_budget_bytes = kDefaultMediaBudget,
+                                  double media_share = 0.125) {
   const RunReport report = CreateRunReport(*RunConfiguredSimulation(
-      {.media_share = 0.125, .media_budget_bytes = media_budget_bytes}, CreatePlan(events)));
+      {.media_share = media_share, .media_budget_bytes = media_budget_bytes}, CreatePlan(events)));
   EXPECT_TRUE(report.is_successful) << report.summary;
   return boost::json::parse(FormatReportJson(report));
 }
 
 double GetFigure(const boost::json::value& figures, std::string_view pointer) {
   return figures.at_pointer(pointer).to_number<double>();
+}
+
+TEST(MediaSampleTest, GivesMediaToPartOfTheViewersOfACallThatIsTooLarge) {
+  const boost::json::value figures = SimulateSample(R"(
+[[calls]]
+name = "event"
+members = { browser = 2, phone = 100 }
+senders = { browser = 2 }
+join_spread_s = 1
+[[events]]
+at_s = 6
+action = "kill_node"
+calls = "event"
+target = "source"
+)",
+                                                    /*media_budget_bytes=*/20e6, /*media_share=*/0);
+  EXPECT_GT(GetFigure(figures, "/media_sampled_share"), 0.1);
+  EXPECT_LT(GetFigure(figures, "/media_sampled_share"), 0.5);
+  EXPECT_GT(GetFigure(figures, "/join_ms/count"), 15);
+  EXPECT_GT(GetFigure(figures, "/resume_ms/count"), 0);
+  EXPECT_GT(GetFigure(figures, "/served_share_by_group/event"), 0.5);
 }
 
 TEST(MediaSampleTest, RoundsShareUpAndKeepsCallsThatEventsSelect) {
