@@ -203,7 +203,11 @@ class RegionFaultInspector {
                                connection.end_reason.starts_with("status ") ||
                                connection.end_reason.starts_with("BYE");
       const RunTime time = connection.error_time.value_or(connection.end_time.value_or(kNeverTime));
-      return is_explicit && start <= time && time <= end;
+      const auto is_in_interval = [&](RunTime other_time) {
+        return start <= other_time && other_time <= end;
+      };
+      return (is_explicit && is_in_interval(time)) ||
+             std::ranges::any_of(connection.interruption_times, is_in_interval);
     };
     const auto refuses_slot = [&](const SlotsMessageRecord& message) {
       return start <= message.time && message.time <= end &&

@@ -34,10 +34,11 @@ struct ConnectionRecord {
   std::optional<RunTime> leave_time;     // The client sent `leave` on it.
   // The client began to look for another node. It uses the media until `end_time`.
   std::optional<RunTime> failure_time;
+  std::vector<RunTime> interruption_times;  // Each `interrupted` message.
 
   RONDE_SERIALIZE(attempt_time, joined_time, connected_time, end_time, node_id, participant_id, end_reason,
                   is_refused_for_load, join_send_time, is_resume, admitted_time, error_time, error_message,
-                  leave_time, failure_time)
+                  leave_time, failure_time, interruption_times)
 };
 
 // One encoded frame of one layer. Appended when it is captured; the times are filled in later.

@@ -75,6 +75,7 @@ void RecordNodeMessage(const boost::json::value& message, RunTime time, Connecti
   const boost::json::value& type = message.at("type");
   if (record.error_time) return;
   if (!record.admitted_time && (type == "call" || type == "participants")) record.admitted_time = time;
+  if (type == "interrupted") record.interruption_times.push_back(time);
   if (type != "error") return;
   record.error_time = time;
   record.error_message = boost::json::serialize(message);

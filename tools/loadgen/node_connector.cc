@@ -12,6 +12,9 @@ namespace {
 constexpr TimeDelta kLookupTimeout = 300ms;
 // The lookup of a new call waits for the directory, which spans the regions.
 constexpr TimeDelta kRegionalLookupTimeout = 1500ms;
+// The SDK's timeout for a first join after a redirect. One across regions takes up to two of their round
+// trips.
+constexpr TimeDelta kMinRegionalJoinTimeout = 2s;
 constexpr int kFailuresPerRegionSelection = 2;
 // Bounds a client's memory in a cluster of hundreds of nodes.
 constexpr size_t kMaxCandidateCount = 8;
@@ -31,6 +34,23 @@ NodeConnector::NodeConnector(Scheduler& scheduler, ClientNetwork& network, const
       spare_timer_(scheduler, [this] { StartSpareAttempts(); }),
       timeout_timer_(scheduler, [this] { FailAttempts(/*has_timed_out=*/true); }),
       retry_timer_(scheduler, [this] { RetryAttempts(); }) {}
+
+void NodeConnector::SetRegions(const std::vector<WorkloadRegion>& regions) {
+  if (regions.size() <= 1) return;
+  std::vector<RegionSelector::Nodes> nodes_by_region;
+  RegionSelector::Nodes nodes = all_nodes_;
+  for (const WorkloadRegion& region : regions) {
+    nodes_by_region.push_back(nodes.first(region.node_count));
+    nodes = nodes.subspan(region.node_count);
+  }
+  region_selector_ =
+      std::make_unique<RegionSelector>(scheduler_, network_, link_, std::move(nodes_by_region));
+}
+
+TimeDelta NodeConnector::GetJoinTimeout(bool is_first_join) const {
+  return std::max(backoff_.GetJoinTimeout(),
+                  region_selector_ && is_first_join ? kMinRegionalJoinTimeout : 0us);
+}
 
 void NodeConnector::StartFirstConnection(std::optional<HttpRequest> lookup) {
   if (!region_selector_) return LookUpNode(std::move(lookup));

@@ -10,6 +10,7 @@
 #include "tools/loadgen/emulated_web_socket.h"
 #include "tools/loadgen/reconnect_backoff.h"
 #include "tools/loadgen/region_selector.h"
+#include "tools/workload/workload.h"
 
 namespace ronde::tools {
 
@@ -26,12 +27,10 @@ class NodeConnector {
   NodeConnector(Scheduler& scheduler, ClientNetwork& network, const AccessLink& link,
                 const std::vector<SocketAddress>& all_nodes, ReconnectBackoff& backoff, Callback on_open);
 
-  // The nodes are then those of the nearest region. It is selected for each first connection, and again when
-  // connecting has failed twice in a row.
-  void SetRegions(std::vector<RegionSelector::Nodes> regions) {
-    region_selector_ = std::make_unique<RegionSelector>(scheduler_, network_, link_, std::move(regions));
-  }
-  bool HasRegions() const { return region_selector_ != nullptr; }
+  // With several regions, the nodes are then those of the nearest region. It is selected for each first
+  // connection, and again when connecting has failed twice in a row.
+  void SetRegions(const std::vector<WorkloadRegion>& regions);
+  TimeDelta GetJoinTimeout(bool is_first_join) const;
   // A node has refused a first join for its load.
   void HandleRefusedJoin() {
     if (region_selector_) region_selector_->HandleRefusal();

@@ -5,23 +5,6 @@
 #include "tools/loadgen/dial_order.h"
 
 namespace ronde::tools {
-namespace {
-
-// The SDK's timeout for a first join after a redirect. One across regions takes up to two of their round
-// trips.
-constexpr TimeDelta kMinRegionalJoinTimeout = 2s;
-
-std::vector<RegionSelector::Nodes> ListRegions(const ClientEnvironment& environment) {
-  std::vector<RegionSelector::Nodes> regions;
-  RegionSelector::Nodes nodes = environment.endpoints.http_addresses;
-  for (const WorkloadRegion& region : environment.plan.workload.cluster.regions) {
-    regions.push_back(nodes.first(region.node_count));
-    nodes = nodes.subspan(region.node_count);
-  }
-  return regions;
-}
-
-}  // namespace
 
 SyntheticClient::SyntheticClient(const ClientEnvironment& environment, ClientIndex client_index,
                                  std::vector<const WorkloadEvent*> events, ClientHistory& history,
@@ -49,8 +32,7 @@ SyntheticClient::SyntheticClient(const ClientEnvironment& environment, ClientInd
   }
   connector_.emplace(scheduler_, environment_.network, link_, environment_.endpoints.http_addresses, backoff_,
                      std::bind_front(&SyntheticClient::SendJoin, this));
-  if (environment_.plan.workload.cluster.regions.size() > 1)
-    connector_->SetRegions(ListRegions(environment_));
+  connector_->SetRegions(environment_.plan.workload.cluster.regions);
   if (handover) {
     resume_token_ = handover->resume_token;
     generation_ = handover->generation;
@@ -140,11 +122,10 @@ void SyntheticClient::SendJoin(std::unique_ptr<EmulatedWebSocket> web_socket) {
   JoinMessage join = CreateJoinMessage(environment_, client_index_, resume_token_, ++generation_);
   join.positions = positions_.GetPositions();
   join.is_handover = is_handing_over_;
-  const TimeDelta min_timeout =
-      connector_->HasRegions() && resume_token_.empty() ? kMinRegionalJoinTimeout : 0us;
   joining_session_ = std::make_unique<ClientSession>(
       ClientSession::Client{environment_, history_, link_, media_, positions_, video_handover_},
-      std::move(web_socket), std::move(join), std::max(backoff_.GetJoinTimeout(), min_timeout),
+      std::move(web_socket), std::move(join),
+      connector_->GetJoinTimeout(/*is_first_join=*/resume_token_.empty()),
       ClientSession::Callbacks{
           .on_joined = [this] { HandleJoined(); },
           .on_resume_token =

@@ -49,6 +49,7 @@ void SignallingClient::Join() {
   connector_.emplace(environment_.scheduler, environment_.network, access_link_,
                      environment_.endpoints.http_addresses, backoff_,
                      std::bind_front(&SignallingClient::SendJoin, this));
+  connector_->SetRegions(environment_.plan.workload.cluster.regions);
   StartFirstConnection();
   plan_timer_.StartAt(environment_.clock.ToTimestamp(GetPlan().leave_time));
 }
@@ -102,7 +103,7 @@ void SignallingClient::SendJoin(std::unique_ptr<EmulatedWebSocket> web_socket) {
   connection_ = std::make_unique<SignallingConnection>(std::move(web_socket), join, CreateCallbacks());
   state_ = State::kJoining;
   was_silent_while_joining_ = false;
-  state_timer_.StartAfter(backoff_.GetJoinTimeout());
+  state_timer_.StartAfter(connector_->GetJoinTimeout(/*is_first_join=*/resume_token_.empty()));
 }
 
 SignallingConnection::Callbacks SignallingClient::CreateCallbacks() {
@@ -185,6 +186,8 @@ void SignallingClient::Fail(std::string reason, const SessionFailure& failure) {
   if (state_ == State::kFailed) return;
   const TimeDelta delay =
       state_ == State::kJoining ? backoff_.RecordFailedJoin(failure) : backoff_.RecordLostSession();
+  if (resume_token_.empty() && failure.retry_after > 0us && failure.cause != "control_plane_unavailable")
+    connector_->HandleRefusedJoin();
   if (failure.error_code == "unauthenticated") resume_token_.clear();
   state_ = State::kFailed;
   connection_->IgnoreEvents();
