@@ -3,3 +3,8 @@ target_link_libraries(call_state_benchmark PRIVATE ronde_checker ronde_local_clu
 target_compile_definitions(call_state_benchmark
                            PRIVATE RONDE_EXECUTABLE="${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/ronde")
 add_dependencies(call_state_benchmark ronde)
+add_executable(composite_benchmark composite_benchmark.cc)
+target_link_libraries(composite_benchmark PRIVATE ronde_picture_quality)
+if(NOT RONDE_SANITIZERS)
+  target_link_libraries(composite_benchmark PRIVATE mimalloc)
+endif()

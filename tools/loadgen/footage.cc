@@ -23,48 +23,6 @@ constexpr int kCameraFrameRate = 30;
 // size, which the workloads' clients do not send, and which would stall the sender's camera.
 constexpr int kScreenBandCount = 12;
 
-using Clip = std::vector<ImagePointer>;
-
-Result<Clip> LoadClip(const std::filesystem::path& path) {
-  std::ifstream file(path, std::ios::binary);
-  Result<Clip> clip = file ? ParseY4mClip(file) : Error{ErrorCode::kNotFound, "the file cannot be opened"};
-  if (clip) return clip;
-  return Error{clip.GetError().code, fmt::format("clip={:?}: {}", path.native(), clip.GetError().message)};
-}
-
-// The clip plays forwards and backwards, so that it has no cut.
-Result<EncodedClip> EncodeClip(const Clip& clip, SourceKind kind, Codec codec, const VideoFormat& format,
-                               TimeDelta duration) {
-  const bool is_screen = kind == SourceKind::kScreen;
-  const int image_step = is_screen ? 1 : kCameraFrameRate / format.frame_rate;
-  const Image scaled(format.width, format.height);
-  const Image image(format.width, format.height);
-  const std::unique_ptr<CodecEncoder> encoder = codec == Codec::kVp8
-                                                    ? CreateVp8Encoder(ExcludeStampRate(format))
-                                                    : CreateOpenH264Encoder(ExcludeStampRate(format));
-  FrameSequencer sequencer(codec, format);
-  const size_t period = std::max<size_t>(1, 2 * clip.size() - 2);
-  EncodedClip frames;
-  while (std::ssize(frames) * 1s < duration * format.frame_rate) {
-    const size_t phase = frames.size() * image_step % period;
-    ScaleImage(clip[std::min(phase, period - phase)]->GetView(), scaled.GetView());
-    const int band_count = is_screen && !frames.empty() ? kScreenBandCount : 1;
-    const auto get_band_top = [&](size_t band) {
-      return RoundDownToEven(static_cast<int>(band) * format.height / band_count);
-    };
-    const int top = get_band_top(frames.size() % band_count);
-    const Rectangle band{0, top, format.width, get_band_top(frames.size() % band_count + 1) - top};
-    ScaleImage(scaled.GetView().Crop(band), image.GetView().Crop(band));
-    FrameStamp stamp;
-    sequencer.CompleteStamp(stamp, false);
-    const Result<ByteView> payload =
-        encoder->EncodeImage(image.GetView(), {{{0, 0, format.width, format.height}}}, stamp);
-    if (!payload) return payload.GetError();
-    frames.emplace_back(payload->begin(), payload->end());
-  }
-  return frames;
-}
-
 void RunOnAllCores(size_t task_count, const std::function<void(size_t task_index)>& run_task) {
   std::atomic<size_t> next_index = 0;
   std::vector<std::jthread> threads;
@@ -77,6 +35,59 @@ void RunOnAllCores(size_t task_count, const std::function<void(size_t task_index
 }
 
 }  // namespace
+
+Result<Clip> LoadClip(const std::filesystem::path& path) {
+  std::ifstream file(path, std::ios::binary);
+  Result<Clip> clip = file ? ParseY4mClip(file) : Error{ErrorCode::kNotFound, "the file cannot be opened"};
+  if (clip) return clip;
+  return Error{clip.GetError().code, fmt::format("clip={:?}: {}", path.native(), clip.GetError().message)};
+}
+
+ClipPlayer::ClipPlayer(const Clip& clip, SourceKind kind, const VideoFormat& format)
+    : clip_(clip), image_step_(kind == SourceKind::kScreen ? 1 : kCameraFrameRate / format.frame_rate) {
+  if (kind == SourceKind::kScreen) screen_.emplace(format.width, format.height);
+}
+
+const ImageView& ClipPlayer::GetOriginalImage(int frame_index) {
+  const auto get_image = [this](size_t index) -> const ImageView& {
+    const size_t period = std::max<size_t>(1, 2 * clip_.size() - 2);
+    const size_t phase = index * image_step_ % period;
+    return clip_[std::min(phase, period - phase)]->GetView();
+  };
+  if (!screen_) return get_image(frame_index);
+  const ImageView& screen = screen_->GetView();
+  for (; screen_frame_count_ <= frame_index; ++screen_frame_count_) {
+    const Image scaled(screen.width, screen.height);
+    ScaleImage(get_image(screen_frame_count_), scaled.GetView());
+    const int band_count = screen_frame_count_ > 0 ? kScreenBandCount : 1;
+    const auto get_band_top = [&](int band) { return RoundDownToEven(band * screen.height / band_count); };
+    const int top = get_band_top(screen_frame_count_ % band_count);
+    const Rectangle band{0, top, screen.width, get_band_top(screen_frame_count_ % band_count + 1) - top};
+    ScaleImage(scaled.GetView().Crop(band), screen.Crop(band));
+  }
+  return screen;
+}
+
+Result<EncodedClip> EncodeClip(const Clip& clip, SourceKind kind, Codec codec, const VideoFormat& format,
+                               TimeDelta duration) {
+  ClipPlayer player(clip, kind, format);
+  const Image image(format.width, format.height);
+  const std::unique_ptr<CodecEncoder> encoder = codec == Codec::kVp8
+                                                    ? CreateVp8Encoder(ExcludeStampRate(format))
+                                                    : CreateOpenH264Encoder(ExcludeStampRate(format));
+  FrameSequencer sequencer(codec, format);
+  EncodedClip frames;
+  while (std::ssize(frames) * 1s < duration * format.frame_rate) {
+    ScaleImage(player.GetOriginalImage(static_cast<int>(frames.size())), image.GetView());
+    FrameStamp stamp;
+    sequencer.CompleteStamp(stamp, false);
+    const Result<ByteView> payload =
+        encoder->EncodeImage(image.GetView(), {{{0, 0, format.width, format.height}}}, stamp);
+    if (!payload) return payload.GetError();
+    frames.emplace_back(payload->begin(), payload->end());
+  }
+  return frames;
+}
 
 Result<Footage> Footage::Create(const RunPlan& plan, const FootageOptions& options) {
   std::vector<Clip> camera_clips;

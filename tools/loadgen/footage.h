@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "media/stamp/frame_sequencer.h"
+#include "media/video_codec/image.h"
 #include "tools/workload/run_plan.h"
 
 namespace ronde::tools {
@@ -15,8 +16,31 @@ struct FootageOptions {
   std::optional<std::filesystem::path> screen_clip_path;
 };
 
+using Clip = std::vector<ImagePointer>;
 // A keyframe and the frames that follow it, without stamps.
 using EncodedClip = std::vector<Bytes>;
+
+Result<Clip> LoadClip(const std::filesystem::path& path);
+
+// What a sender captures. Its clip plays forwards and backwards, so that it has no cut.
+class ClipPlayer {
+ public:
+  // `clip` outlives this object.
+  ClipPlayer(const Clip& clip, SourceKind kind, const VideoFormat& format);
+
+  // Returns the picture before it is scaled to the format, valid until the next call. `frame_index` never
+  // decreases.
+  const ImageView& GetOriginalImage(int frame_index);
+
+ private:
+  const Clip& clip_;
+  const int image_step_;
+  std::optional<Image> screen_;
+  int screen_frame_count_ = 0;
+};
+
+Result<EncodedClip> EncodeClip(const Clip& clip, SourceKind kind, Codec codec, const VideoFormat& format,
+                               TimeDelta duration);
 
 // What the senders of a run with real pixels replay: each clip, encoded in each format that the run sends.
 class Footage {

@@ -1,0 +1,1 @@
+ronde_add_module(picture_quality DEPENDS ronde_loadgen ronde_encoding ronde_platform)
