@@ -12,8 +12,6 @@
 namespace ronde::tools {
 namespace {
 
-constexpr double kMaxPsnrLoss = 0.3;
-
 struct Options {
   std::vector<std::filesystem::path> clip_paths;
   std::optional<std::filesystem::path> baseline_path;
@@ -89,7 +87,7 @@ Result<bool> RunBenchmark(const Options& options) {
 }  // namespace
 }  // namespace ronde::tools
 
-int main(int argument_count, char** arguments) {
+int main(int argument_count, char** arguments) try {
   ronde::tools::Options options;
   CLI::App app("Measure the picture quality and the CPU time per frame of 720p composites");
   app.add_option("clips", options.clip_paths, "Y4M files of cameras at 30 frames/s")->required();
@@ -101,4 +99,7 @@ int main(int argument_count, char** arguments) {
   const ronde::Result<bool> is_passed = ronde::tools::RunBenchmark(options);
   if (!is_passed) fmt::print(stderr, "{}\n", is_passed.GetError().message);
   return is_passed && *is_passed ? 0 : 1;
+} catch (const std::exception& error) {
+  std::fprintf(stderr, "%s\n", error.what());
+  return 1;
 }

@@ -39,6 +39,9 @@ struct PictureQuality {
   DataRate bitrate;
 };
 
+// The most that a change for speed may cost, in dB.
+inline constexpr double kMaxPsnrLoss = 0.3;
+
 Result<PictureQuality> MeasurePictureQuality(const CompositeScene& scene, TimeDelta duration);
 
 }  // namespace ronde::tools

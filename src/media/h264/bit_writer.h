@@ -16,11 +16,11 @@ class BitWriter {
   // `buffer` has 8 bytes of room beyond the last one that is written.
   explicit BitWriter(uint8_t* buffer) : buffer_(buffer) {}
 
-  // `value` fits `bit_count` bits, of which there are 1 to 32.
+  // `value` fits `bit_count` bits, of which there are 0 to 32.
   void WriteBits(uint32_t value, int bit_count) {
     const int used_count = bit_count_ % 8 + bit_count;
     recent_bits_ = recent_bits_ << bit_count | value;
-    boost::endian::store_big_u64(buffer_ + bit_count_ / 8, recent_bits_ << (64 - used_count));
+    boost::endian::store_big_u64(buffer_ + bit_count_ / 8, recent_bits_ << 1 << (63 - used_count));
     bit_count_ += bit_count;
   }
   // `value` is below 65535.

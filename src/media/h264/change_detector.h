@@ -18,12 +18,15 @@ class ChangeDetector {
 
   // Samples outside `areas` are those of the previous picture.
   void MarkAreas(std::span<const Rectangle> areas);
-  bool IsSettled(int index) const { return is_settled_[index] != 0; }
   // Lower for a macroblock that is rarely coded: its quality lasts for more frames.
-  int GetQpOffset(int index) const;
-  // Returns zero for a static macroblock, and else its SAD.
-  int MeasureChange(int index, const PlanePointers& source, const PlanePointers& reference, int qp);
-  // Records that the macroblock is as good as `qp` allows: with the difference that `MeasureChange` saw, or
+  int GetQpOffset(int index) const {
+    return change_rates_[index] * (2 * kMaxQpOffset + 1) / 256 - kMaxQpOffset;
+  }
+  // Writes zero to `changes` for each static macroblock of the row, and else its SAD. `source` and
+  // `reference` are the row's first macroblock.
+  void MeasureRow(int row, const PlanePointers& source, const PlanePointers& reference, int qp, int* changes);
+  bool IsSettled(int index) const { return is_settled_[index] != 0; }
+  // Records that the macroblock is as good as `qp` allows: with the difference that `MeasureRow` saw, or
   // `sads`.
   void AcceptMacroblock(int index, int qp);
   void AcceptMacroblock(int index, int qp, const BlockSads& sads);
@@ -32,13 +35,15 @@ class ChangeDetector {
   void ForgetMacroblock(int index) { AcceptMacroblock(index, kMaxQp, {}); }
 
  private:
-  struct State {
-    BlockSads accepted_sads;
-    BlockSads sads;
-  };
+  static constexpr int kMaxQpOffset = 4;
+  static constexpr int kChangeRateFrameCount = 8;
 
   const int column_count_;
-  std::vector<State> states_;
+  std::vector<BlockSads> accepted_sads_;
+  // Of the latest row that was measured.
+  std::vector<BlockSads> row_sads_;
+  // Of each macroblock: by how much its quantizer must fall before it is examined again.
+  std::vector<uint8_t> refinement_steps_;
   std::vector<uint8_t> accepted_qps_;
   // The share of the recent pictures in which the macroblock changed, out of 255.
   std::vector<uint8_t> change_rates_;

@@ -13,6 +13,9 @@ constexpr LevelCounts kNoLevels{};
 // inter cost is not tried as intra. Doubling either saves a tenth of the time and loses 0.15 dB.
 constexpr int kMinErrorBitCount = 100;
 constexpr int kMinIntraBitCount = 70;
+// Intra prediction is smooth, so it is not tried unless the inter cost exceeds this share of the source's
+// activity. That saves a tenth of the time, for 0.02 dB.
+constexpr int kMinIntraCostPercent = 125;
 constexpr int kIntraPenaltyBitCount = 10;
 
 // What one bit is worth, as a SAD and as a squared error.
@@ -170,9 +173,11 @@ void MacroblockEncoder::EncodeInterMacroblock() {
   const auto get_motion = [this](int index) { return index < 0 ? MotionVector() : infos_[index].motion; };
   const std::array candidates = {MotionVector(), get_motion(neighbours_.left), get_motion(neighbours_.top),
                                  infos_[index_].motion};
-  const MotionVector motion = search.FindMotion(candidates);
+  const MotionVector motion =
+      search.FindMotion(skip_motion, ComputeLumaSad(source_, samples.GetLuma()), candidates);
   if (motion != skip_motion) search.PredictMacroblock(motion, samples);
-  if (search.GetBestCost() > kMinIntraBitCount * bit_cost.sad) {
+  if (search.GetBestCost() > kMinIntraBitCount * bit_cost.sad &&
+      search.GetBestCost() > ComputeActivity(source_.GetLuma()) * kMinIntraCostPercent / 100) {
     const int inter_cost = ComputeLumaSatd(source_, samples) + search.ComputeVectorCost(motion);
     const IntraNeighbours neighbours = GetIntraNeighbours();
     IntraModes modes;

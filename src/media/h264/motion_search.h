@@ -18,8 +18,9 @@ class MotionSearch {
   MotionSearch(const MacroblockSamples& source, const PlanePointers& reference, MotionVector predicted_motion,
                int bit_cost);
 
-  // Descends from the best of the predicted vector and `candidates`.
-  MotionVector FindMotion(std::span<const MotionVector> candidates);
+  // Descends from the best of the predicted vector and `candidates`. The vector of a skipped macroblock is
+  // one more candidate, whose luma SAD is `skip_sad`.
+  MotionVector FindMotion(MotionVector skip_motion, int skip_sad, std::span<const MotionVector> candidates);
   // Of the vector that `FindMotion` returned, with the luma SAD.
   int GetBestCost() const { return best_cost_; }
   int ComputeVectorCost(MotionVector motion) const;
@@ -30,9 +31,10 @@ class MotionSearch {
   BlockPointer GetHalfSampleBlock(int x, int y);
   // Returns the two blocks whose mean is the luma prediction. They are the same at a half sample.
   std::array<BlockPointer, 2> GetLumaBlocks(MotionVector motion);
-  // Returns true if the vector is the best so far.
-  bool TryMotion(int x, int y);
-  void DescendDiamond(int step, int max_move_count);
+  // Keeps the vector if it is the best so far.
+  void TryMotion(MotionVector motion);
+  // Moves the best vector while that lowers its cost. Returns the SADs around it; see `ComputeDiamondSads`.
+  std::array<int, 4> DescendFullSamples();
 
   const MacroblockSamples& source_;
   const PlanePointers reference_;

@@ -24,7 +24,9 @@ constexpr int kMaxSliceOverhead = 20;
 
 }  // namespace
 
-bool PictureEncoder::IsSupported() { return __builtin_cpu_supports("avx2"); }
+bool PictureEncoder::IsSupported() {
+  return __builtin_cpu_supports("avx2") && __builtin_cpu_supports("bmi2");
+}
 
 PictureEncoder::PictureEncoder(int width, int height, int max_slice_size)
     : height_(height),
@@ -72,13 +74,8 @@ int PictureEncoder::MeasureActivity(const PlanePointers& source, int row) {
 }
 
 int PictureEncoder::MeasureChanges(const PlanePointers& source, int row) {
-  const int qp = rate_control_.GetBaseQp();
-  const PlanePointers source_row = GetSourceRow(source, row);
-  const PlanePointers reference_row = GetDecodedPicture().GetMacroblock(0, row);
-  for (int column = 0; column < column_count_; ++column)
-    changes_[column] =
-        change_detector_.MeasureChange(row * column_count_ + column, source_row.GetMacroblock(column, 0),
-                                       reference_row.GetMacroblock(column, 0), qp);
+  change_detector_.MeasureRow(row, GetSourceRow(source, row), GetDecodedPicture().GetMacroblock(0, row),
+                              rate_control_.GetBaseQp(), changes_.data());
   return std::reduce(changes_.begin(), changes_.end());
 }
 

@@ -9,7 +9,7 @@ namespace ronde::h264 {
 // partition for each macroblock, and 16 x 16 intra prediction. See journal/h264_encoder.md.
 class PictureEncoder {
  public:
-  // True if this processor has AVX2.
+  // True if this processor has AVX2 and BMI2.
   static bool IsSupported();
 
   // `width` is a multiple of 16, and `height` of 2. No NAL unit exceeds `max_slice_size`, which is 600 to
@@ -42,7 +42,7 @@ class PictureEncoder {
   ChangeDetector change_detector_;
   MacroblockEncoder macroblock_encoder_;
   RateControl rate_control_;
-  // Of each macroblock of the current row; see `ChangeDetector::MeasureChange`.
+  // Of each macroblock of the current row; see `ChangeDetector::MeasureRow`.
   std::vector<int> changes_;
   std::vector<uint8_t> last_row_;
 };

@@ -6,8 +6,6 @@ namespace ronde::h264 {
 
 // The sums of absolute differences (SAD) of the four luma quadrants and of the two chroma planes.
 struct alignas(16) BlockSads {
-  int GetTotal() const { return values[0] + values[1] + values[2] + values[3] + values[4] + values[5]; }
-
   uint16_t values[8]{};
 };
 
@@ -15,9 +13,9 @@ void CopyMacroblock(const PlanePointers& source, const PlanePointers& destinatio
 void CopyLuma(BlockPointer source, MacroblockSamples& destination);
 
 BlockSads ComputeBlockSads(const PlanePointers& first, const PlanePointers& second);
-// Returns true if each of `sads` is at most `floor`, or at most `margin` above its counterpart in `limits`.
-bool AreSadsWithin(const BlockSads& sads, const BlockSads& limits, int margin, int floor);
 int ComputeLumaSad(const MacroblockSamples& source, BlockPointer prediction);
+// The same for the blocks one sample to the left of `centre`, to its right, above it and below it.
+std::array<int, 4> ComputeDiamondSads(const MacroblockSamples& source, BlockPointer centre);
 // The same after a Hadamard transform, which predicts the cost of a residual better. Its scale is the SAD's.
 int ComputeLumaSatd(const MacroblockSamples& source, const MacroblockSamples& prediction);
 int ComputeChromaSad(const MacroblockSamples& source, const MacroblockSamples& prediction);

@@ -99,15 +99,26 @@ BlockSads ComputeBlockSads(const PlanePointers& first, const PlanePointers& seco
   return sads;
 }
 
-bool AreSadsWithin(const BlockSads& sads, const BlockSads& limits, int margin, int floor) {
-  const __m128i maximums =
-      _mm_max_epu16(_mm_add_epi16(Load16(limits.values), _mm_set1_epi16(static_cast<int16_t>(margin))),
-                    _mm_set1_epi16(static_cast<int16_t>(floor)));
-  return _mm_movemask_epi8(_mm_cmpgt_epi16(Load16(sads.values), maximums)) == 0;
-}
-
 int ComputeLumaSad(const MacroblockSamples& source, BlockPointer prediction) {
   return SumAbsoluteDifferences(source.data, 16, [&](ptrdiff_t row) { return LoadRowPair(prediction, row); });
+}
+
+std::array<int, 4> ComputeDiamondSads(const MacroblockSamples& source, BlockPointer centre) {
+  __m256i left{};
+  __m256i right{};
+  __m256i above{};
+  __m256i below{};
+  __m256i upper_pair = LoadRowPair(centre, -1);
+#pragma GCC unroll 2
+  for (ptrdiff_t row = 0; row < 16; row += 2) {
+    const __m256i samples = Load32(source.data + 16 * row);
+    left += _mm256_sad_epu8(samples, LoadRowPair({centre.data - 1, centre.stride}, row));
+    right += _mm256_sad_epu8(samples, LoadRowPair({centre.data + 1, centre.stride}, row));
+    above += _mm256_sad_epu8(samples, upper_pair);
+    upper_pair = LoadRowPair(centre, row + 1);
+    below += _mm256_sad_epu8(samples, upper_pair);
+  }
+  return SumLanes(left, right, above, below);
 }
 
 int ComputeAverageLumaSad(const MacroblockSamples& source, BlockPointer first, BlockPointer second) {

@@ -1,8 +1,7 @@
 #include "media/h264/slice_writer.h"
 
+#include <cstring>
 #include <utility>
-
-#include "media/h264/cavlc.h"
 
 namespace ronde::h264 {
 namespace {
@@ -36,29 +35,6 @@ int ComputeBlockPattern(const CodedMacroblock& macroblock) {
   if (macroblock.intra_modes && pattern != 0) pattern = 15;
   return pattern | (residual.coded_blocks > kLumaBlocks ? 32 : (residual.HasChromaDc() ? 16 : 0));
 }
-
-// The level counts around a plane's blocks, which are filled in as they are written (section 9.2.1).
-class CountGrid {
- public:
-  // The plane has `size` x `size` blocks from `first_block` on.
-  CountGrid(int first_block, int size, const LevelCounts* left, const LevelCounts* top) {
-    for (int index = 0; index < size; ++index) {
-      counts_[index + 1][0] = left != nullptr ? (*left)[first_block + 4 * index + size - 1] : kUnavailable;
-      counts_[0][index + 1] = top != nullptr ? (*top)[first_block + 4 * (size - 1) + index] : kUnavailable;
-    }
-  }
-
-  int GetContext(int x, int y) const {
-    const int sum = counts_[y + 1][x] + counts_[y][x + 1];
-    return sum < kUnavailable ? (sum + 1) / 2 : sum % kUnavailable;
-  }
-  void SetCount(int x, int y, uint8_t count) { counts_[y + 1][x + 1] = count; }
-
- private:
-  static constexpr uint8_t kUnavailable = 64;
-
-  uint8_t counts_[5][8]{};
-};
 
 }  // namespace
 
@@ -96,48 +72,24 @@ void SliceWriter::WriteMacroblock(const CodedMacroblock& macroblock, const Level
   if (macroblock.HasResidual()) {
     // The difference wraps around, in the range -26 to 25.
     writer.WriteSignedGolomb((macroblock.qp - std::exchange(state_.qp, macroblock.qp) + 78) % 52 - 26);
-    WriteResidual(macroblock, pattern, left, top, counts);
+    WriteResidual(writer, macroblock.residual, macroblock.intra_modes.has_value(), pattern, left, top,
+                  counts);
   }
-  for (; state_.scanned_size < writer.GetBitCount() / 8; ++state_.scanned_size)
-    state_.escape_count += NeedsEscape(buffer_[state_.scanned_size], state_.zero_count) ? 1 : 0;
+  CountEscapes();
 }
 
-void SliceWriter::WriteResidual(const CodedMacroblock& macroblock, int pattern, const LevelCounts* left,
-                                const LevelCounts* top, LevelCounts& counts) {
-  BitWriter& writer = state_.writer;
-  const Residual& residual = macroblock.residual;
-  counts = {};
-  // Writes the 2 x 2 blocks at (x, y) of the plane.
-  const auto write_square = [&](CountGrid& grid, int first_block, int x, int y, int first_level) {
-#pragma GCC unroll 4
-    for (int index = 0; index < 4; ++index) {
-      const int block = first_block + 4 * (y + index / 2) + x + index % 2;
-      const int context = grid.GetContext(x + index % 2, y + index / 2);
-      if ((residual.coded_blocks >> block & 1) == 0) {
-        WriteEmptyBlock(writer, context);
-        continue;
-      }
-      const BlockLevels& levels = residual.blocks[block];
-      counts[block] = WriteResidualBlock(writer, levels.levels + first_level, levels.mask >> first_level,
-                                         16 - first_level, context);
-      grid.SetCount(x + index % 2, y + index / 2, counts[block]);
+// Only a zero byte can start the pattern, and most macroblocks have none.
+void SliceWriter::CountEscapes() {
+  const int size = state_.writer.GetBitCount() / 8;
+  while (state_.scanned_size < size) {
+    const uint8_t* next = &buffer_[state_.scanned_size];
+    if (state_.zero_count == 0) {
+      next = static_cast<const uint8_t*>(std::memchr(next, 0, size - state_.scanned_size));
+      state_.scanned_size = next != nullptr ? static_cast<int>(next - buffer_.data()) : size;
+      if (next == nullptr) return;
     }
-  };
-  CountGrid luma_grid(0, 4, left, top);
-  if (macroblock.intra_modes)
-    WriteResidualBlock(writer, residual.luma_dc.levels, residual.luma_dc.mask, 16,
-                       luma_grid.GetContext(0, 0));
-  for (uint32_t quadrants = pattern % 16; quadrants != 0; quadrants &= quadrants - 1) {
-    const int quadrant = std::countr_zero(quadrants);
-    write_square(luma_grid, 0, quadrant % 2 * 2, quadrant / 2 * 2, macroblock.intra_modes ? 1 : 0);
-  }
-  if (pattern < 16) return;
-  for (const BlockLevels& levels : residual.chroma_dc)
-    WriteResidualBlock(writer, levels.levels, levels.mask, 4, kChromaDcContext);
-  if (pattern < 32) return;
-  for (const int first_block : {kLumaBlockCount, kLumaBlockCount + 2}) {
-    CountGrid grid(first_block, 2, left, top);
-    write_square(grid, first_block, 0, 0, 1);
+    state_.escape_count += NeedsEscape(*next, state_.zero_count) ? 1 : 0;
+    ++state_.scanned_size;
   }
 }
 
@@ -150,10 +102,14 @@ bool SliceWriter::NeedsEscape(uint8_t byte, int& zero_count) {
 void SliceWriter::FinishSlice(Bytes& output) {
   BitWriter& writer = state_.writer;
   if (state_.skip_count > 0) writer.WriteGolomb(state_.skip_count);
-  writer.WriteBits(1, 1);  // The stop bit, after which the writer leaves zeros.
+  writer.WriteBits(1, 1);  // rbsp_stop_one_bit
+  writer.WriteBits(0, -writer.GetBitCount() & 7);
+  CountEscapes();
   AppendBigEndian<uint32_t>(output, 1);
+  const ByteView payload = ByteView(buffer_).first(state_.scanned_size);
+  if (state_.escape_count == 0) return AppendBytes(output, payload);
   int zero_count = 0;
-  for (const uint8_t byte : std::span(buffer_).first((writer.GetBitCount() + 7) / 8)) {
+  for (const uint8_t byte : payload) {
     if (NeedsEscape(byte, zero_count)) output.push_back(kEmulationPreventionByte);
     output.push_back(byte);
   }

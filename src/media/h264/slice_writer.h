@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "base/bytes.h"
-#include "media/h264/bit_writer.h"
+#include "media/h264/cavlc.h"
 #include "media/h264/intra_prediction.h"
 
 namespace ronde::h264 {
@@ -26,9 +26,6 @@ struct CodedMacroblock {
   int qp = 0;
   Residual residual;
 };
-
-// The number of levels in each block of a macroblock, which selects the codes of its neighbours.
-using LevelCounts = std::array<uint8_t, kBlockCount>;
 
 // Writes one slice at a time (sections 7.3.3 to 7.3.5).
 class SliceWriter {
@@ -61,8 +58,8 @@ class SliceWriter {
   // The last bits, a run of skipped macroblocks and the trailing bits, with emulation prevention.
   static constexpr int kMaxTailSize = 8;
 
-  void WriteResidual(const CodedMacroblock& macroblock, int pattern, const LevelCounts* left,
-                     const LevelCounts* top, LevelCounts& counts);
+  // Scans the complete bytes from `scanned_size` on.
+  void CountEscapes();
   // Returns true if an emulation prevention byte precedes `byte` (section 7.4.1).
   static bool NeedsEscape(uint8_t byte, int& zero_count);
 

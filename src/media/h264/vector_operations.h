@@ -4,6 +4,7 @@
 
 #include <immintrin.h>
 
+#include <array>
 #include <cstdint>
 
 namespace ronde::h264 {
@@ -49,6 +50,16 @@ inline int SumLanes(__m256i values) {
   __m128i sum = _mm_add_epi32(_mm256_castsi256_si128(values), _mm256_extracti128_si256(values, 1));
   sum = _mm_add_epi32(sum, _mm_shuffle_epi32(sum, 0x4e));
   return _mm_cvtsi128_si32(_mm_add_epi32(sum, _mm_shuffle_epi32(sum, 0xb1)));
+}
+
+// Adds up each of four results of `_mm256_sad_epu8`.
+inline std::array<int, 4> SumLanes(__m256i first, __m256i second, __m256i third, __m256i fourth) {
+  const __m256i low = first | _mm256_slli_epi64(second, 32);
+  const __m256i high = third | _mm256_slli_epi64(fourth, 32);
+  const __m256i sums = _mm256_add_epi32(_mm256_unpacklo_epi64(low, high), _mm256_unpackhi_epi64(low, high));
+  std::array<int, 4> totals;
+  Store16(&totals, _mm_add_epi32(_mm256_castsi256_si128(sums), _mm256_extracti128_si256(sums, 1)));
+  return totals;
 }
 
 // Four rows of four blocks that lie side by side.

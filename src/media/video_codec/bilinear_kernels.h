@@ -3,8 +3,6 @@
 #include <cstddef>
 #include <cstdint>
 
-// These need AVX2.
-
 namespace ronde {
 
 // The weights of two neighbouring samples add up to this.
@@ -19,8 +17,21 @@ struct alignas(32) ColumnGroup {
   int output_offset;
 };
 
-// `width` is at least 32.
+// The same for 32 samples, which read one window of up to 64.
+struct alignas(64) WideColumnGroup {
+  uint8_t positions[64];
+  uint8_t weights[64];
+  // A bit for each sample of the window that lies in the row.
+  uint64_t window_mask;
+  int window_offset;
+  int output_offset;
+};
+
+// Both need AVX2. `width` is at least 32.
 void BlendRows(const uint8_t* top, const uint8_t* bottom, int bottom_weight, int width, uint8_t* output);
 void BlendColumns(const uint8_t* row, const ColumnGroup* groups, size_t group_count, uint8_t* output);
+// The result of both in one pass. It needs AVX-512 with VBMI.
+void BlendRowsAndColumns(const uint8_t* top, const uint8_t* bottom, int bottom_weight,
+                         const WideColumnGroup* groups, size_t group_count, uint8_t* output);
 
 }  // namespace ronde

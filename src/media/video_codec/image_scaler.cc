@@ -1,21 +1,66 @@
 #include "media/video_codec/image_scaler.h"
 
 #include <algorithm>
+#include <cstring>
 
 namespace ronde {
 namespace {
 
 constexpr int kGroupSize = 16;
+constexpr int kWideGroupSize = 32;
 // A chroma row then fills a vector.
 constexpr int kMinWidth = 64;
 
-// The first of the two source samples around the centre of an output sample, and the weight of the second.
-struct Tap {
-  int index = 0;
-  int weight = 0;
+int GetPlaneSize(int size, int plane) { return plane == 0 ? size : (size + 1) / 2; }
+
+// Both images have left the caches since their last use, and the processor's prefetcher starts again at each
+// row. See journal/pixel_cost.md.
+constexpr int kPrefetchRowCount = 12;
+
+// Keeps the prefetched rows of one plane ahead of the row in use.
+class RowPrefetcher {
+ public:
+  RowPrefetcher(const ImageView& image, int plane)
+      : row_(image.planes[plane]),
+        stride_(image.strides[plane]),
+        width_(GetPlaneSize(image.width, plane)),
+        height_(GetPlaneSize(image.height, plane)) {}
+
+  void AdvanceTo(int row_index) {
+    for (; row_count_ < std::min(row_index + kPrefetchRowCount, height_); ++row_count_, row_ += stride_) {
+      for (int x = 0; x < width_; x += 64) __builtin_prefetch(row_ + x);
+    }
+  }
+
+ private:
+  const uint8_t* row_;
+  const ptrdiff_t stride_;
+  const int width_;
+  const int height_;
+  int row_count_ = 0;
 };
 
-Tap ComputeTap(int64_t output_index, int source_size, int size) {
+void CopyImage(const ImageView& source, const ImageView& destination) {
+  for (const int plane : {0, 1, 2}) {
+    RowPrefetcher input(source, plane);
+    RowPrefetcher output(destination, plane);
+    for (int y = 0; y < GetPlaneSize(source.height, plane); ++y) {
+      input.AdvanceTo(y);
+      output.AdvanceTo(y);
+      std::memcpy(destination.planes[plane] + ptrdiff_t{y} * destination.strides[plane],
+                  source.planes[plane] + ptrdiff_t{y} * source.strides[plane],
+                  GetPlaneSize(source.width, plane));
+    }
+  }
+}
+
+}  // namespace
+
+bool ImageScaler::HasWideVectors() {
+  return __builtin_cpu_supports("avx512bw") && __builtin_cpu_supports("avx512vbmi");
+}
+
+ImageScaler::Tap ImageScaler::ComputeTap(int64_t output_index, int source_size, int size) {
   const int64_t position =
       ((2 * output_index + 1) * source_size * kBilinearScale + size) / (2 * size) - kBilinearScale / 2;
   const int clamped =
@@ -24,24 +69,37 @@ Tap ComputeTap(int64_t output_index, int source_size, int size) {
 }
 
 // The last group overlaps the one before it.
-std::vector<ColumnGroup> CreateColumnGroups(int source_width, int width) {
-  std::vector<ColumnGroup> groups;
-  for (int x = 0; x < width; x += kGroupSize) {
-    ColumnGroup& group = groups.emplace_back();
-    group.output_offset = std::min(x, width - kGroupSize);
-    for (size_t index = 0; index < kGroupSize; ++index) {
+ImageScaler::Filter ImageScaler::CreateFilter(int source_width, int source_height, int width,
+                                              int height) const {
+  Filter filter{{source_width, source_height, width, height}};
+  for (int y = 0; y < height; ++y) filter.row_taps.push_back(ComputeTap(y, source_height, height));
+  // Fills in the outputs from `first` to `end` of a group, and returns the offset of their window.
+  const auto fill_window = [&](auto& group, size_t first, size_t end) {
+    const int window_offset =
+        ComputeTap(group.output_offset + static_cast<int>(first), source_width, width).index;
+    for (size_t index = first; index < end; ++index) {
       const Tap tap = ComputeTap(group.output_offset + static_cast<int>(index), source_width, width);
-      if (index % 8 == 0) group.window_offsets[index / 8] = tap.index;
-      group.positions[2 * index] = tap.index - group.window_offsets[index / 8];
+      group.positions[2 * index] = tap.index - window_offset;
       group.positions[2 * index + 1] = group.positions[2 * index] + 1;
       group.weights[2 * index] = kBilinearScale - tap.weight;
       group.weights[2 * index + 1] = tap.weight;
     }
+    return window_offset;
+  };
+  for (int x = 0; uses_wide_vectors_ && x < width; x += kWideGroupSize) {
+    WideColumnGroup& group = filter.wide_groups.emplace_back();
+    group.output_offset = std::min(x, width - kWideGroupSize);
+    group.window_offset = fill_window(group, 0, kWideGroupSize);
+    group.window_mask = ~uint64_t{} >> std::max(0, group.window_offset + 64 - source_width);
   }
-  return groups;
+  for (int x = 0; !uses_wide_vectors_ && x < width; x += kGroupSize) {
+    ColumnGroup& group = filter.groups.emplace_back();
+    group.output_offset = std::min(x, width - kGroupSize);
+    group.window_offsets[0] = fill_window(group, 0, kGroupSize / 2);
+    group.window_offsets[1] = fill_window(group, kGroupSize / 2, kGroupSize);
+  }
+  return filter;
 }
-
-}  // namespace
 
 void ImageScaler::DrawScaled(const ImageView& source, const ImageView& destination) {
   const int ratio = std::min(source.width / destination.width, source.height / destination.height);
@@ -51,6 +109,7 @@ void ImageScaler::DrawScaled(const ImageView& source, const ImageView& destinati
   const int height = source.height / divisor;
   // libyuv is fast at these ratios only: 1 and 2.
   const bool is_exact = width == destination.width && height == destination.height;
+  if (is_exact && divisor == 1) return CopyImage(source, destination);
   if (is_exact || width > 2 * destination.width - 2 || std::min(width, destination.width) < kMinWidth ||
       !__builtin_cpu_supports("avx2"))
     return ScaleImage(source, destination);
@@ -64,19 +123,29 @@ void ImageScaler::DrawScaled(const ImageView& source, const ImageView& destinati
 void ImageScaler::InterpolateImage(const ImageView& source, const ImageView& destination) {
   row_.resize(source.width + kGroupSize);
   for (const int plane : {0, 1, 2}) {
-    const auto get_size = [shift = plane == 0 ? 0 : 1](int size) { return (size + shift) >> shift; };
-    ColumnFilter& filter = filters_[std::min(plane, 1)];
-    const int source_width = get_size(source.width);
-    const int width = get_size(destination.width);
-    if (filter.source_width != source_width || filter.width != width)
-      filter = {source_width, width, CreateColumnGroups(source_width, width)};
+    Filter& filter = filters_[std::min(plane, 1)];
+    const std::array sizes = {GetPlaneSize(source.width, plane), GetPlaneSize(source.height, plane),
+                              GetPlaneSize(destination.width, plane),
+                              GetPlaneSize(destination.height, plane)};
+    const auto [source_width, source_height, width, height] = sizes;
+    if (filter.sizes != sizes) filter = CreateFilter(source_width, source_height, width, height);
+    RowPrefetcher input_prefetcher(source, plane);
+    RowPrefetcher output_prefetcher(destination, plane);
     const ptrdiff_t stride = source.strides[plane];
-    for (ptrdiff_t y = 0; y < get_size(destination.height); ++y) {
-      const Tap tap = ComputeTap(y, get_size(source.height), get_size(destination.height));
+    for (int y = 0; y < height; ++y) {
+      const Tap tap = filter.row_taps[y];
       const uint8_t* top = source.planes[plane] + tap.index * stride;
-      BlendRows(top, tap.weight == 0 ? top : top + stride, tap.weight, source_width, row_.data());
-      BlendColumns(row_.data(), filter.groups.data(), filter.groups.size(),
-                   destination.planes[plane] + y * destination.strides[plane]);
+      const uint8_t* bottom = tap.weight == 0 ? top : top + stride;
+      uint8_t* output = destination.planes[plane] + ptrdiff_t{y} * destination.strides[plane];
+      input_prefetcher.AdvanceTo(tap.index);
+      output_prefetcher.AdvanceTo(y);
+      if (uses_wide_vectors_) {
+        BlendRowsAndColumns(top, bottom, tap.weight, filter.wide_groups.data(), filter.wide_groups.size(),
+                            output);
+        continue;
+      }
+      BlendRows(top, bottom, tap.weight, source_width, row_.data());
+      BlendColumns(row_.data(), filter.groups.data(), filter.groups.size(), output);
     }
   }
 }

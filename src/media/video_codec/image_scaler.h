@@ -12,20 +12,38 @@ namespace ronde {
 // large, and interpolates bilinearly from there.
 class ImageScaler {
  public:
+  // True if this processor has AVX-512 with VBMI.
+  static bool HasWideVectors();
+
+  // The result does not depend on `uses_wide_vectors`.
+  explicit ImageScaler(bool uses_wide_vectors) : uses_wide_vectors_(uses_wide_vectors) {}
+  ImageScaler() = default;
+
   void DrawScaled(const ImageView& source, const ImageView& destination);
 
  private:
-  struct ColumnFilter {
-    int source_width = 0;
-    int width = 0;
-    std::vector<ColumnGroup> groups;
+  // The first of the two source samples around the centre of an output sample, and the weight of the second.
+  struct Tap {
+    int index = 0;
+    int weight = 0;
   };
 
+  // Of one plane. It has the groups of one vector width.
+  struct Filter {
+    std::array<int, 4> sizes{};
+    std::vector<Tap> row_taps;
+    std::vector<ColumnGroup> groups;
+    std::vector<WideColumnGroup> wide_groups;
+  };
+
+  static Tap ComputeTap(int64_t output_index, int source_size, int size);
+  Filter CreateFilter(int source_width, int source_height, int width, int height) const;
   void InterpolateImage(const ImageView& source, const ImageView& destination);
 
+  bool uses_wide_vectors_ = HasWideVectors();
   std::optional<Image> reduced_;
   // For luma and chroma.
-  std::array<ColumnFilter, 2> filters_;
+  std::array<Filter, 2> filters_;
   std::vector<uint8_t> row_;
 };
 

@@ -48,5 +48,24 @@ TEST(ImageScalerTest, KeepsEachSampleInPlaceAtAnySizeAndWritesOnlyItsArea) {
   }
 }
 
+TEST(ImageScalerTest, GivesTheSameSamplesWithWideVectors) {
+  if (!ImageScaler::HasWideVectors()) GTEST_SKIP() << "the processor has no AVX-512 with VBMI";
+  std::minstd_rand random;
+  for (int run = 0; run < 100; ++run) {
+    const auto draw_size = [&] { return static_cast<int>(62 + random() % 200); };
+    const Image source(draw_size(), draw_size());
+    VisitSamples(source.GetView(), [&](uint8_t& sample, double) { sample = random(); });
+    const Image destination(RoundDownToEven(draw_size()), RoundDownToEven(draw_size()));
+    const auto list_samples = [&](bool uses_wide_vectors) {
+      FillImage(destination.GetView(), kBlack);
+      ImageScaler(uses_wide_vectors).DrawScaled(source.GetView(), destination.GetView());
+      std::vector<uint8_t> samples;
+      VisitSamples(destination.GetView(), [&](uint8_t sample, double) { samples.push_back(sample); });
+      return samples;
+    };
+    ASSERT_TRUE(list_samples(true) == list_samples(false)) << "run=" << run;
+  }
+}
+
 }  // namespace
 }  // namespace ronde
