@@ -52,4 +52,7 @@ Of seeds 1 to 300, 186 failed, where the earlier checks fail 6 of 20,000. Each r
 | 1 of 3,000 seeds | A start whose transaction had no response got its 200 after the next read, but its record was never copied to the disks. A restore lost it. | The transaction that settles an unknown outcome rewrites such records. |
 | Two regression workloads | A lost participant joined again within 10 s, but after a new one. Only the first join after the loss could continue the meeting, so nothing more was recorded. | Any join of an earlier identity in that time continues it. |
 | 1 of 4,000 seeds | A controller crashed with a join unacknowledged, and its successor refused the join. The transport then repeated it to the restarted node, which committed it. | A join names the incarnation that may accept it. |
+| 1 of 10,000 seeds | The transport delivered the first attempt of an `end` to a node that returned from a partition. Its repeat had been answered, and nine later commands had displaced its ID from the head, so it ended the next meeting. | The head keeps IDs for as long as their requests live, and refuses more than 2,048 in that time. |
+| A seed with a stricter checker | A new controller that had not read the call accepted the resume of a session that had left. | It defers the resumes that no edge's state lists. |
+| 2 of 6,500 seeds | Without etcd, a start waited 9 s for an unregistered controller, and an unregistered node refused joins without the cause. | After 2 s the request probes etcd. A node that has been unregistered for 1 s names the cause. |
 | 1 of 6,500 seeds | A leave waited for a failover, and a resume with a higher generation overtook it. | The controller ignored the leave of an older connection (CALL-1). It now does so only for a room, whose node also infers a leave from errors that a takeover causes. |

@@ -208,6 +208,21 @@ TEST_F(CommittedSessionTest, StartIsRefusedPromptlyWithoutEtcdAndTheController) 
   EXPECT_LT(client_host_.GetNow() - start_time, 5s);
 }
 
+TEST_F(CommittedSessionTest, ControllerThatHasNotReadTheCallAdmitsNoEndedSession) {
+  ScriptedParticipant& alice = Join("alice", 0);
+  const int controller_index = FindController();
+  const int edge_index = (controller_index + 1) % kNodeCount;
+  Join("bob", edge_index);
+  alice.SendMessage(R"({"type": "leave"})");
+  world_.RunFor(2s);
+  store_.SetLatency(300ms);
+  cluster_.KillNode(controller_index);
+  alice.Connect(edge_index);
+  ASSERT_TRUE(world_.RunUntil([&] { return !alice.is_open; }, 10s));
+  EXPECT_EQ(alice.FindLastMessage("error").at("code"), "conflict");
+  EXPECT_EQ(alice.FindLastMessage("call"), nullptr);
+}
+
 TEST_F(CommittedSessionTest, SessionEndsAfterTheLossOfAllNodesWithTheirDisks) {
   Join("alice", 0);
   world_.RunFor(2s);

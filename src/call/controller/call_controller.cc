@@ -162,7 +162,12 @@ void CallController::ApplyConnections(NodeIdentity edge_node, EdgeReport& report
   ConnectionGenerations& superseded = response.superseded_generations;
   std::erase_if(report.participants, [&](const Participant& participant) {
     coordinator_.CheckSequence(participant.session_number);
-    const CallCoordinator::Verdict verdict = coordinator_.JudgeSession(participant);
+    CallCoordinator::Verdict verdict = coordinator_.JudgeSession(participant);
+    // Without the record, only the predecessor's state shows that a resumed session is open.
+    if (verdict == CallCoordinator::Verdict::kAccepted && coordinator_.FindRecord() == nullptr &&
+        participant.IsResumed() && report.unadmitted_ids.contains(participant.id) &&
+        roster_.FindParticipant(participant.id) == nullptr)
+      verdict = CallCoordinator::Verdict::kDeferred;
     if (verdict != CallCoordinator::Verdict::kEnded) {
       const auto loss = report.loss_ages.find(participant.id);
       coordinator_.HandleConnection(

@@ -331,6 +331,7 @@ void EdgeCall::FillReport(EdgeReport& report) {
       report.pending_handovers.emplace_back(participant_id, local.participant.generation);
     } else {
       report.participants.push_back(local.participant);
+      if (!local.is_admitted) report.unadmitted_ids.insert(participant_id);
       if (local.loss_time) report.loss_ages[participant_id] = report.send_time - *local.loss_time;
     }
   }

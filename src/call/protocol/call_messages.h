@@ -59,10 +59,12 @@ struct EdgeReport {
   std::optional<TrackStatus> track;
   // Since a controller last answered a report.
   TimeDelta acknowledgement_age{};
+  // Those `participants` whose connection waits for the controller's acceptance.
+  std::set<ParticipantId> unadmitted_ids;
 
   RONDE_SERIALIZE(call_id, send_time, participants, demanded_renditions, state_version, previous_state,
                   settings_version, previous_settings, needs_h264_cameras, composite_viewers,
-                  pending_handovers, loss_ages, track, acknowledgement_age)
+                  pending_handovers, loss_ages, track, acknowledgement_age, unadmitted_ids)
 };
 
 struct CallStateUpdate {

@@ -1,5 +1,7 @@
 #include "call/state/apply_command.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "call/state/transition.h"
@@ -33,20 +35,25 @@ Result<CallChanges> ApplyCommand(const CallRecord& record, const CallCommand& co
   Transition transition{record, now};
   CallChanges& changes = transition.changes;
   auto& results = changes.head.recent_results;
-  if (const auto repeated =
-          std::ranges::find(results, command.id, [](const auto& entry) { return entry.first; });
+  if (const auto repeated = std::ranges::find(results, command.id, &RecentResult::command_id);
       repeated != results.end()) {
-    changes.result = repeated->second;
+    changes.result = repeated->result;
     return std::move(changes);
+  }
+  const auto has_expired = [now](const RecentResult& entry) {
+    return std::chrono::abs(now - entry.time) > kResultRetention;
+  };
+  if (command.id != 0 && results.size() >= kMaxRecentResultCount &&
+      std::ranges::none_of(results, has_expired)) {
+    return Error{ErrorCode::kResourceExhausted, fmt::format("the call has had {} changes within {} s",
+                                                            results.size(), kResultRetention / 1s)};
   }
   const Status status =
       std::visit([&](const auto& action) { return Apply(transition, action); }, command.action);
   if (!status) return status.GetError();
-  if (command.id != 0) {
-    results.emplace_back(command.id, changes.result);
-    if (results.size() > kMaxRecentResultCount) results.erase(results.begin());
-  }
+  if (command.id != 0) results.push_back({command.id, changes.result, now});
   if (changes.head != record.head || !changes.sessions.empty() || !changes.recording_edits.empty()) {
+    std::erase_if(results, has_expired);
     transition.TakeSequence();
     changes.head.expiry_time = std::max(changes.head.expiry_time, now + kHeadRetention);
   }

@@ -8,8 +8,10 @@ namespace ronde {
 
 // Of the removed identities, and of the muted ones.
 inline constexpr size_t kMaxRestrictedIdentityCount = 1000;
-// A repeat of a command is recognised until this many others with an ID have followed it.
-inline constexpr size_t kMaxRecentResultCount = 8;
+// A repeat of a command is recognised for this long. The controller refuses a request that is older.
+inline constexpr TimeDelta kResultRetention = 10s;
+// Further commands with an ID are refused, since a delayed repeat of a forgotten one would undo later ones.
+inline constexpr size_t kMaxRecentResultCount = 2048;
 
 // The call's state machine. It is pure, and its cost does not depend on the number of sessions. A command
 // without an effect returns the head unchanged.

@@ -57,6 +57,20 @@ TEST_F(ApplyCommandTest, LateJoinOfAClientDoesNotReplaceItsNextOne) {
   EXPECT_EQ(record.FindSession("alice")->id, ParticipantId{2});
 }
 
+TEST_F(ApplyCommandTest, RemembersEachCommandWhileItCanBeRepeated) {
+  const CallCommand end{ChangeSettings{SettingsAction::kEnd, "", 24h}, 1};
+  Apply(end);
+  const ChangeSettings create{SettingsAction::kCreate, "", 24h};
+  for (uint64_t id = 2; id <= kMaxRecentResultCount; ++id) Apply({create, id});
+  EXPECT_EQ(Execute({create, UINT64_MAX}).GetError().code, ErrorCode::kResourceExhausted);
+  now += kResultRetention;
+  Apply(end);
+  EXPECT_FALSE(Execute({CreateJoin(1, "alice")})->eviction);
+  now += 1ms;
+  Apply({create, UINT64_MAX});
+  EXPECT_EQ(record.head.recent_results.size(), 1);
+}
+
 TEST_F(ApplyCommandTest, RepeatedCommandDoesNotUndoALaterOne) {
   Apply({CreateJoin(1, "alice")});
   const CallCommand removal{ChangeSettings{SettingsAction::kRemove, "alice", 24h}, 5};

@@ -149,6 +149,15 @@ struct CommandResult {
   RONDE_SERIALIZE(session_number, eviction, was_connected, recording_id)
 };
 
+struct RecentResult {
+  uint64_t command_id = 0;
+  CommandResult result;
+  WallTime time;
+
+  bool operator==(const RecentResult&) const = default;
+  RONDE_SERIALIZE(command_id, result, time)
+};
+
 // Each transaction of the call rewrites it, so its size depends on neither the sessions nor the settings.
 struct CallHead {
   NodeIdentity controller;
@@ -164,8 +173,8 @@ struct CallHead {
   std::optional<RecordingIntent> recording;
   // Of the last request that stopped a recording or ended the call.
   std::optional<WallTime> stop_request_time;
-  // The latest commands of the API by their IDs, the oldest first.
-  std::vector<std::pair<uint64_t, CommandResult>> recent_results;
+  // Of the API's commands in the last `kResultRetention`, the oldest first.
+  std::vector<RecentResult> recent_results;
   // The sessions that were closed in the last seconds, the oldest first. A repeat of their joins must not
   // open them again.
   std::vector<std::pair<ParticipantId, WallTime>> closed_sessions;

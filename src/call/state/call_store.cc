@@ -31,7 +31,7 @@ Revision GetHeadRevision(const MetadataResponse& response) {
 
 bool CallStore::Batch::IsFull() const {
   return changes.sessions.size() >= kMaxSessionWriteCount || dialog_size >= kMaxDialogWriteSize ||
-         command_count >= kMaxCommandCount || identified_count >= kMaxRecentResultCount / 2;
+         command_count >= kMaxCommandCount;
 }
 
 CallStore::CallStore(const CallStoreContext& context, CallId call_id, Callbacks callbacks)
@@ -187,7 +187,6 @@ Result<CommandResult> CallStore::AddCommand(Batch& batch, const CallCommand& com
   batch.changes.AppendChanges(*std::move(changes));
   batch.needs_write = true;
   ++batch.command_count;
-  if (command.id != 0) ++batch.identified_count;
   return result;
 }
 
