@@ -75,3 +75,9 @@ What separates the two cases is whether the predecessor could commit. So it comm
 confirmation marks the interval as `no_encoder`, and the recording stops no earlier than that claim. A plain crash is taken over sooner, and leaves no gap (`CrashOfTheControllerOfALostMeetingLeavesNoGap`).
 The cost is 120 transactions per lost meeting: by estimate 35 a second, if a tenth of 5,000 half-hour recordings ends that way. A lost meeting whose controller fails in an outage is now `incomplete` even if nobody resumed.
 An outage, a resume, a crash and a takeover that all fit into 4 s stay unmarked. A note on the controller's disk was not tried: it would be another copy with its own recovery rule.
+
+## A refused join that commits late
+
+Such a join has replaced its identity's session, although its client got `control_plane_unavailable`. That error means an unknown outcome, and the SDK repeats the join, which would replace the session anyway.
+The commit and the refusal are on two machines, so only a second phase could tie them: the predecessor would end at the successor's first report. An identity would then have two sessions, both of which could resume
+during an outage. That is worse, and nothing was changed.

@@ -18,3 +18,12 @@ mistake in `media_role_pairs.toml`: a restarted node presumed an outdated order,
 
 **Open.** The order is lost if the new controller has none of the three disks (expected failure: `KnownIssueTest.SpeakerOrderSurvivesACrashOfAllNodes`), and a power loss undoes the last 0.5 s.
 A write to etcd for each speaker change was not tried: 40,000 calls would need thousands per second.
+
+**An outdated copy.** Random seed 31000503 showed a wrong main view for 14 s. A successor presumed an old order, and then adopted a newer state that lacked one participant. That participant returned with its presumed
+first rank. A state with an active speaker now clears the presumed ranks of those whom it lacks (`RosterTest.OutdatedPresumedOrderDoesNotOutrankAnAdoptedSpeaker`).
+
+| Design for the open part, on paper | Verdict |
+|---|---|
+| Commit each change with the call's state | It ends the issue, and adds about 1,700 transactions a second to a cell's 2,000. |
+| Commit an order once it is stable | A crash before that loses it just the same, and the copies would have to stay. |
+| Each speaker's resume token, and a room's stored dialog, carry its rank | It ends the issue and replaces the copies and their log, for one token per speaker change and one write per turn of a room. Left to try. |

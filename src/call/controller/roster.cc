@@ -134,6 +134,11 @@ void Roster::AdoptState(const CallState& state, const std::function<bool(NodeIde
   for (auto& [participant_id, entry] : entries_) {
     if (is_newest && entry.speaker_rank <= kMaxAnnouncedPublishers) entry.speaker_rank = 0;
   }
+  // Whoever is absent has spoken before the state's active speaker, whatever was presumed.
+  for (auto& [participant_id, tombstone] : tombstones_) {
+    if (is_newest && state.active_speaker && tombstone.speaker_rank <= kMaxAnnouncedPublishers)
+      tombstone.speaker_rank = 0;
+  }
   uint64_t speaker_rank = kMaxAnnouncedPublishers;
   for (const Participant& publisher : state.publishers) {
     // An older session of the identity may hold the entry, and passes the rank on to this one.

@@ -31,6 +31,16 @@ std::vector<uint64_t> ListPublisherIds(const Roster& roster) {
   return ids;
 }
 
+TEST(RosterTest, OutdatedPresumedOrderDoesNotOutrankAnAdoptedSpeaker) {
+  Roster roster;
+  roster.PresumeSpeakerOrder(std::array{ParticipantId{1}, ParticipantId{2}}, kNow);
+  const Participant speaker = CreateParticipant(2, kFirstEdge);
+  roster.AdoptState({.active_speaker = speaker.id, .publishers = {speaker}, .speaker_change_count = 1},
+                    [](NodeIdentity) { return false; });
+  roster.ApplyReport(kSecondEdge, std::array{CreateParticipant(1, kSecondEdge)}, kNow);
+  EXPECT_THAT(ListPublisherIds(roster), ElementsAre(2, 1));
+}
+
 TEST(RosterTest, NewJoinOfAnIdentityKeepsItsSpeakerRank) {
   Roster roster;
   roster.ApplyReport(kFirstEdge,
