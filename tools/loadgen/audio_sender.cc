@@ -11,11 +11,12 @@ constexpr TimeDelta kThinnedTurnDuration = 200ms;  // Enough to become the activ
 }  // namespace
 
 AudioSender::AudioSender(Scheduler& scheduler, const RunClock& clock, ClientHistory& history, int track_index,
-                         std::deque<SpeakerTurn> turns)
+                         std::deque<SpeakerTurn> turns, bool sends_voice)
     : clock_(clock),
       history_(history),
       track_index_(track_index),
       turns_(std::move(turns)),
+      sends_voice_(sends_voice),
       rtp_offset_(static_cast<uint32_t>(scheduler.GenerateRandom())),
       timer_(scheduler, [this] { SendPacket(); }) {
   if (history.has_media) return;
@@ -44,7 +45,8 @@ void AudioSender::SendPacket() {
   packet->codec = Codec::kOpus;
   packet->position.capture_time = CaptureTime(capture_time_);
   packet->audio_level = is_speech ? kSpeechLevel : kSilentAudioLevel;
-  packet->payload = is_speech ? WriteSpeechPayload({participant_id_, ++packet_number_}) : WriteDtxPayload();
+  const auto write_payload = sends_voice_ ? WriteVoicePayload : WriteSpeechPayload;
+  packet->payload = is_speech ? write_payload({participant_id_, ++packet_number_}) : WriteDtxPayload();
   if (is_speech) history_.sent_speech.push_back({capture_time_, packet_number_});
   const auto rtp_ticks = static_cast<uint32_t>(capture_time_ * GetRtpClockRate(MediaKind::kAudio) / 1s);
   connection_->SendFrame(track_index_, 0, packet, rtp_offset_ + rtp_ticks);

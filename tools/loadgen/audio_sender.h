@@ -13,9 +13,10 @@ namespace ronde::tools {
 // sample it sends only the start of each turn.
 class AudioSender {
  public:
-  // `turns` are this client's, in order. The references must outlive this object.
+  // `turns` are this client's, in order. `sends_voice` selects `WriteVoicePayload`. The references must
+  // outlive this object.
   AudioSender(Scheduler& scheduler, const RunClock& clock, ClientHistory& history, int track_index,
-              std::deque<SpeakerTurn> turns);
+              std::deque<SpeakerTurn> turns, bool sends_voice);
 
   // Sends on `connection`, which must stay valid until `StopSending`.
   void StartSending(MediaConnection& connection, ParticipantId participant_id);
@@ -28,6 +29,7 @@ class AudioSender {
   ClientHistory& history_;
   const int track_index_;
   std::deque<SpeakerTurn> turns_;
+  const bool sends_voice_;
   const uint32_t rtp_offset_;
   MediaConnection* connection_ = nullptr;
   ParticipantId participant_id_{};

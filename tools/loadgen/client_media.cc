@@ -45,7 +45,7 @@ void ClientMedia::AddMicrophone(const ClientEnvironment& environment, ClientInde
     if (turn.client_index == client_index) turns.push_back(turn);
   }
   audio_sender_.emplace(environment.scheduler, environment.clock, history, std::ssize(tracks_),
-                        std::move(turns));
+                        std::move(turns), /*sends_voice=*/plan.footage != nullptr);
   source_declarations_.push_back({SourceKind::kMicrophone, static_cast<int>(tracks_.size())});
   tracks_.push_back({MediaKind::kAudio, TrackDirection::kSend, {Codec::kOpus}});
 }

@@ -18,7 +18,7 @@ constexpr TimeDelta kRefusedRedialDelay = 500ms;
 constexpr uint8_t kAudioLevelId = 1;
 constexpr uint8_t kRtxPayloadType = 97;
 
-SipDescription CreateRoomDescription(const PlannedClient& plan, const CallGroup& group,
+SipDescription CreateRoomDescription(const PlannedClient& plan, const CallGroup& group, bool has_real_media,
                                      const PerMediaKind<RtpSockets>& sockets) {
   SipDescription description = CreateFullDescription(SrtpProfile::kAeadAes128Gcm);
   for (const MediaKind kind : kMediaKinds) {
@@ -28,7 +28,9 @@ SipDescription CreateRoomDescription(const PlannedClient& plan, const CallGroup&
     stream.is_sending = kind == MediaKind::kAudio ? !plan.is_muted : plan.has_camera;
     stream.encoding.formats.resize(1);
   }
-  description.streams[MediaKind::kAudio]->encoding.extension_ids.audio_level = kAudioLevelId;
+  // A real room sends no level, so its node decodes all of its speech.
+  description.streams[MediaKind::kAudio]->encoding.extension_ids.audio_level =
+      has_real_media ? 0 : kAudioLevelId;
   SipEncoding& video = description.streams[MediaKind::kVideo]->encoding;
   video.has_nack = group.has_room_nack;
   if (video.has_nack) video.formats.front().payload.rtx_payload_type = kRtxPayloadType;
@@ -54,7 +56,7 @@ RoomCall::RoomCall(Room room, std::function<void()> on_ended)
                     room_.environment.counters, std::bind_front(&RoomCall::HandleRequest, this));
   local_description_ = CreateRoomDescription(
       room_.plan, room_.environment.plan.GetGroup(room_.environment.plan.calls[room_.plan.call_index]),
-      rtp_sockets_);
+      room_.environment.plan.footage != nullptr, rtp_sockets_);
   origin_ = {1, 1, address};
   const SocketAddress& node = room_.node;
   const std::string uri =

@@ -1,5 +1,11 @@
 #include "tools/loadgen/speech_payload.h"
 
+#include <opus.h>
+
+#include <cmath>
+#include <numbers>
+
+#include "base/check.h"
 #include "pipeline/audio/audio_codec.h"
 #include "tools/workload/client_profile.h"
 
@@ -19,11 +25,45 @@ Bytes EncodeSteadyTone() {
   return encoder->EncodePacket(tone);
 }
 
+// One second of a sawtooth whose pitch glides between 100 and 180 Hz, in four syllables.
+std::vector<Bytes> EncodeVoice() {
+  constexpr int kSampleRate = GetSampleRate(Codec::kOpus);
+  constexpr double kAmplitude = 3000;
+  const auto size = static_cast<opus_int32>(kPayloadSize - GetSpeechStampOverhead(1));
+  OpusEncoder* encoder = opus_encoder_create(kSampleRate, 1, OPUS_APPLICATION_VOIP, nullptr);
+  opus_encoder_ctl(encoder, OPUS_SET_SIGNAL(OPUS_SIGNAL_VOICE));
+  opus_encoder_ctl(encoder, OPUS_SET_VBR(0));
+  opus_encoder_ctl(encoder, OPUS_SET_BITRATE(8 * size * static_cast<opus_int32>(1s / kSpeechPacketInterval)));
+  std::vector<Bytes> packets(1s / kSpeechPacketInterval, Bytes(size));
+  Samples samples(GetPacketSampleCount(kSampleRate));
+  double phase = 0;
+  int sample_index = 0;
+  for (Bytes& packet : packets) {
+    for (int16_t& sample : samples) {
+      const double angle = 2 * std::numbers::pi * sample_index++ / kSampleRate;
+      phase = std::fmod(phase + (140 + 40 * std::sin(angle)) / kSampleRate, 1);
+      sample = static_cast<int16_t>(kAmplitude * (1 + std::sin(4 * angle) / 2) * (2 * phase - 1));
+    }
+    const int packet_size =
+        opus_encode(encoder, samples.data(), static_cast<int>(samples.size()), packet.data(), size);
+    RONDE_CHECK(packet_size == size);
+  }
+  opus_encoder_destroy(encoder);
+  return packets;
+}
+
 }  // namespace
 
 Bytes WriteSpeechPayload(const SpeechStamp& stamp) {
   static const Bytes kTone = EncodeSteadyTone();
   Bytes payload = kTone;
+  AddSpeechStamps({&stamp, 1}, payload);
+  return payload;
+}
+
+Bytes WriteVoicePayload(const SpeechStamp& stamp) {
+  static const std::vector<Bytes> kPackets = EncodeVoice();
+  Bytes payload = kPackets[stamp.packet_number % kPackets.size()];
   AddSpeechStamps({&stamp, 1}, payload);
   return payload;
 }
