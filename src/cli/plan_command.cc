@@ -14,6 +14,7 @@ struct PlanArguments {
   WorkloadArguments workload;
   double recording_hours = 10;
   bool has_real_pixels = false;
+  double cpu_factor = 1;
 };
 
 Result<int> PrintPlan(const PlanArguments& arguments) {
@@ -22,12 +23,13 @@ Result<int> PrintPlan(const PlanArguments& arguments) {
   tools::WorkloadCluster& cluster = run_plan->workload.cluster;
   if (arguments.has_real_pixels) cluster.encoder = tools::WorkloadEncoder::kSoftware;
   const tools::PeakDemand demand = tools::ComputePeakDemand(*run_plan);
-  const Result<tools::CapacityPlan> plan =
-      tools::CreateCapacityPlan(cluster, demand, FromSeconds(3600 * arguments.recording_hours));
+  const Result<tools::CapacityPlan> plan = tools::CreateCapacityPlan(
+      cluster, demand, FromSeconds(3600 * arguments.recording_hours), arguments.cpu_factor);
   if (!plan) return plan.GetError();
   fmt::print("Peak: {} participants, {:.0f} encodes, {:.1f} Gbit/s sent, {:.0f} GB recorded per hour\n",
              demand.participant_count, demand.slot_count, demand.sent_bits_per_second / 1e9,
              demand.recorded_bits_per_second / 8 * 3600 / 1e9);
+  fmt::print("Busy cores of all nodes at the peak: {:.1f}\n", plan->busy_core_count);
   fmt::print("Nodes: {} in {} zones, set by {}; {} survive a zone loss\n", plan->node_count,
              cluster.zone_count, plan->limiting_resource, plan->surviving_node_count);
   TextTable table({"RESOURCE", "PER NODE", "TOTAL"});
@@ -57,6 +59,9 @@ void AddPlanCommand(CLI::App& app) {
                   "Hours of the peak's recording that stay on the nodes; the default of 10 is about one day")
       ->check(CLI::Range(0.0, 1e6));
   plan.add_flag("--real-pixels", arguments->has_real_pixels, "Size the cores for the software encoder");
+  plan.add_option("--cpu-factor", arguments->cpu_factor,
+                  "Multiplies all CPU costs, for slower or faster machines (docs/operate/sizing.md)")
+      ->check(CLI::Range(0.1, 10.0));
   SetCommandHandler(plan, [arguments] { return PrintPlan(*arguments); });
 }
 

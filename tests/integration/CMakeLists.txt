@@ -1,1 +1,1 @@
-ronde_add_test(integration ronde_checker ronde_simulator ronde_platform)
+ronde_add_test(integration ronde_checker ronde_planner ronde_simulator ronde_platform)

@@ -1,1 +1,1 @@
-ronde_add_module(planner DEPENDS ronde_workload)
+ronde_add_module(planner DEPENDS ronde_workload ronde_encoding)

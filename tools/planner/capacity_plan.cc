@@ -12,22 +12,41 @@ namespace {
 constexpr double kRelayFactor = 1.2;
 // Of the output, with the input that goes with it. Measured on separate machines.
 constexpr double kForwardingCoresPerBit = 2.2e-9;
-// Of a composite with real pixels, with its decoding and scaling.
-constexpr double kSoftwareNanosecondsPerPixel = 16.3;
+// With real pixels, per pixel: of a decoded layer, of a composite with its drawing, and of a transcode. See
+// journal/planned_cores.md.
+constexpr double kDecodingNanoseconds = 1.8;
+constexpr double kCompositeNanoseconds = 1.6;
+constexpr double kTranscodingNanoseconds = 8;
 // Of each resource after the loss. The rest covers the spread between nodes, and keyframes.
 constexpr double kMaxUtilization = 0.75;
 // A segment needs three nodes, also with a zone or any two nodes down.
 constexpr int kMinSurvivorCount = 3;
 constexpr int kMinNodeCount = 5;
+constexpr double kMaxExtraNodeFactor = 1.1;
 
 int CountSurvivors(int node_count, int zone_count) {
   return node_count - (node_count + zone_count - 1) / zone_count;
 }
 
+double ComputeEncoderCores(const WorkloadCluster& cluster, const PeakDemand& demand) {
+  if (cluster.encoder != WorkloadEncoder::kSoftware)
+    return 1e-9 * cluster.burn_ns_per_pixel * demand.encoded_pixels_per_second;
+  return 1e-9 *
+         (kDecodingNanoseconds * demand.decoded_pixels_per_second +
+          kCompositeNanoseconds * (demand.encoded_pixels_per_second - demand.transcoded_pixels_per_second) +
+          kTranscodingNanoseconds * demand.transcoded_pixels_per_second);
+}
+
+int CountNodes(double survivor_count, int zone_count) {
+  int node_count = kMinNodeCount;
+  while (CountSurvivors(node_count, zone_count) < survivor_count) ++node_count;
+  return node_count;
+}
+
 }  // namespace
 
 Result<CapacityPlan> CreateCapacityPlan(const WorkloadCluster& cluster, const PeakDemand& demand,
-                                        TimeDelta recording_duration) {
+                                        TimeDelta recording_duration, double cpu_factor) {
   if (cluster.zone_count < 3) {
     return Error{
         ErrorCode::kInvalidArgument,
@@ -38,13 +57,10 @@ Result<CapacityPlan> CreateCapacityPlan(const WorkloadCluster& cluster, const Pe
     return Error{ErrorCode::kInvalidArgument,
                  fmt::format("cluster.encoder_slots=0, but the calls need slot_count={}", demand.slot_count)};
   }
-  const double nanoseconds_per_pixel = cluster.encoder == WorkloadEncoder::kSoftware
-                                           ? kSoftwareNanosecondsPerPixel
-                                           : cluster.burn_ns_per_pixel;
   const double sent_rate = kRelayFactor * demand.sent_bits_per_second;
-  const double core_count =
-      (demand.encoded_pixels_per_second * nanoseconds_per_pixel * 1e-9 + sent_rate * kForwardingCoresPerBit) /
-      kMaxUtilization;
+  const double busy_core_count =
+      cpu_factor * (ComputeEncoderCores(cluster, demand) + sent_rate * kForwardingCoresPerBit);
+  const double core_count = busy_core_count / kMaxUtilization;
   const double link_rate = sent_rate / kMaxUtilization;
 
   // The survivors that each resource needs.
@@ -58,10 +74,22 @@ Result<CapacityPlan> CreateCapacityPlan(const WorkloadCluster& cluster, const Pe
     requirements.emplace_back(CountSurvivors(cluster.node_count, cluster.zone_count), "cluster.nodes");
   const auto [required_count, resource] = std::ranges::max(requirements);
 
-  CapacityPlan plan{.node_count = kMinNodeCount, .limiting_resource = resource};
-  while (CountSurvivors(plan.node_count, cluster.zone_count) < required_count) ++plan.node_count;
+  CapacityPlan plan{.node_count = CountNodes(required_count, cluster.zone_count),
+                    .limiting_resource = resource,
+                    .busy_core_count = busy_core_count};
+  plan.core_count = std::max(
+      1, static_cast<int>(std::ceil(core_count / CountSurvivors(plan.node_count, cluster.zone_count))));
+  // A few more nodes can spare each a core.
+  if (!cluster.node_core_count && !cluster.node_link_rate && plan.core_count > 1) {
+    const int node_count = CountNodes(core_count / (plan.core_count - 1), cluster.zone_count);
+    if (node_count <= kMaxExtraNodeFactor * plan.node_count &&
+        node_count * (plan.core_count - 1) < plan.node_count * plan.core_count) {
+      plan.node_count = node_count;
+      plan.limiting_resource = "cores";
+      --plan.core_count;
+    }
+  }
   plan.surviving_node_count = CountSurvivors(plan.node_count, cluster.zone_count);
-  plan.core_count = std::max(1, static_cast<int>(std::ceil(core_count / plan.surviving_node_count)));
   plan.link_bits_per_second = link_rate / plan.surviving_node_count;
   plan.disk_bytes = demand.recorded_bits_per_second / 8 * ToSeconds(recording_duration) / kMaxUtilization /
                     plan.surviving_node_count;

@@ -9,6 +9,8 @@ struct CapacityPlan {
   int node_count = 0;
   int surviving_node_count = 0;
   std::string_view limiting_resource;
+  // Of all nodes, at the peak.
+  double busy_core_count = 0;
   // Per node.
   int core_count = 0;
   double link_bits_per_second = 0;
@@ -16,8 +18,8 @@ struct CapacityPlan {
 };
 
 // The cluster's slots, and its `node_cores` and `node_link_mbps` if it has them, determine the node count.
-// The disks hold `recording_duration` of the peak's recordings.
+// The disks hold `recording_duration` of the peak's recordings. `cpu_factor` multiplies all CPU costs.
 Result<CapacityPlan> CreateCapacityPlan(const WorkloadCluster& cluster, const PeakDemand& demand,
-                                        TimeDelta recording_duration);
+                                        TimeDelta recording_duration, double cpu_factor = 1);
 
 }  // namespace ronde::tools

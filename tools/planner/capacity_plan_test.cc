@@ -33,6 +33,29 @@ start_s = [50, 50]
   EXPECT_NEAR(demand.sent_bits_per_second, 40 * 1.645e6 + 1.06 * demand.recorded_bits_per_second, 1);
 }
 
+TEST(PeakDemandTest, CountsTheLayersThatEachLayoutDecodes) {
+  const auto count_decoded_pixels = [](const std::string& calls) {
+    const std::string text = "duration_s = 20\n[cluster]\nnodes = 5\n[[calls]]\n" + calls;
+    return ComputePeakDemand(*CreateRunPlan(*ParseWorkload(text, "test.toml"))).decoded_pixels_per_second /
+           30;
+  };
+  EXPECT_EQ(count_decoded_pixels("members = { browser = 4 }"), 0);
+  EXPECT_EQ(count_decoded_pixels("members = { browser = 4, room = 1 }"), 4 * 640 * 360);
+  EXPECT_EQ(count_decoded_pixels("members = { room = 12 }"), 9 * 1280 * 720);
+  EXPECT_EQ(count_decoded_pixels("members = { browser = 9, room = 2 }\nview = 'speaker'"),
+            3 * 1280 * 720 + 3 * 320 * 180);
+}
+
+TEST(CapacityPlanTest, AddsAFewNodesToSpareEachACore) {
+  const PeakDemand demand{.slot_count = 2400, .decoded_pixels_per_second = 170e9};
+  const WorkloadCluster cluster{.node_count = 5, .encoder = WorkloadEncoder::kSoftware};
+  const CapacityPlan plan = *CreateCapacityPlan(cluster, demand, 1h);
+  EXPECT_EQ(plan.core_count, 4);
+  EXPECT_GE(0.75 * plan.core_count * plan.surviving_node_count, plan.busy_core_count - 1e-6);
+  EXPECT_NEAR(plan.node_count, 154, 1);
+  EXPECT_EQ(CreateCapacityPlan(cluster, demand, 1h, /*cpu_factor=*/1.9)->core_count, 8);
+}
+
 TEST(CapacityPlanTest, SurvivorsOfLargestZoneCarryEveryResource) {
   const PeakDemand demand{
       .slot_count = 12'600, .sent_bits_per_second = 375e9, .recorded_bits_per_second = 21e9};

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "tools/planner/decoding_demand.h"
 #include "tools/workload/client_profile.h"
 
 namespace ronde::tools {
@@ -13,14 +14,20 @@ constexpr int kRecordingCopyCount = 3;
 constexpr int kMaxGridTileCount = 9;
 constexpr int kMaxThumbnailCount = 5;
 
-constexpr std::array kFigures = {&PeakDemand::participant_count, &PeakDemand::slot_count,
-                                 &PeakDemand::encoded_pixels_per_second, &PeakDemand::sent_bits_per_second,
-                                 &PeakDemand::recorded_bits_per_second};
+constexpr std::array kFigures = {
+    &PeakDemand::participant_count,         &PeakDemand::slot_count,
+    &PeakDemand::encoded_pixels_per_second, &PeakDemand::transcoded_pixels_per_second,
+    &PeakDemand::decoded_pixels_per_second, &PeakDemand::sent_bits_per_second,
+    &PeakDemand::recorded_bits_per_second};
 
 const VideoFormat& GetLargestLayer(ClientKind kind) { return GetClientProfile(kind).camera_layers.back(); }
 
 double GetRate(const VideoFormat& format) {
   return kPacketOverheadFactor * format.bitrate.GetBitsPerSecond();
+}
+
+double GetPixelRate(const VideoFormat& format) {
+  return static_cast<double>(format.width) * format.height * format.frame_rate;
 }
 
 // The views are those of docs/develop/workloads.md.
@@ -59,16 +66,24 @@ PeakDemand ComputeCallDemand(const RunPlan& plan, const PlannedCall& call,
   }
   const auto add_encode = [&](const VideoFormat& format, double time_share) {
     demand.slot_count += time_share;
-    demand.encoded_pixels_per_second += time_share * format.width * format.height * format.frame_rate;
+    demand.encoded_pixels_per_second += time_share * GetPixelRate(format);
   };
   const bool is_recorded = call.is_recorded && !members.empty();
   const bool has_room = has_kind[ToInteger(ClientKind::kRoom)];
-  if (is_recorded || has_room) add_encode(GetLargestLayer(ClientKind::kRoom), 1);
+  if (is_recorded || has_room) {
+    add_encode(GetLargestLayer(ClientKind::kRoom), 1);
+    demand.decoded_pixels_per_second = ComputeCompositeInputRate(plan, call, members);
+  }
   // Neither a room's camera nor a screen share with one layer fits a phone's link.
   if (has_kind[ToInteger(ClientKind::kPhone)]) {
     const double room_speaker_share = static_cast<double>(room_camera_count) / std::max(camera_count, 1);
     const double screen_share = group.screen_layer_count == 1 ? 1 : 0;
-    add_encode(GetLargestLayer(ClientKind::kPhone), has_screen ? screen_share : room_speaker_share);
+    const double time_share = has_screen ? screen_share : room_speaker_share;
+    add_encode(GetLargestLayer(ClientKind::kPhone), time_share);
+    demand.transcoded_pixels_per_second = time_share * GetPixelRate(GetLargestLayer(ClientKind::kPhone));
+    // Otherwise the transcode shares the composite's decoder.
+    if (!is_recorded && !has_room)
+      demand.decoded_pixels_per_second = time_share * GetPixelRate(GetScreenShareLayers(1).front());
   }
   if (is_recorded) {
     demand.recorded_bits_per_second =

@@ -9,6 +9,8 @@ struct PeakDemand {
   double participant_count = 0;
   double slot_count = 0;
   double encoded_pixels_per_second = 0;
+  double transcoded_pixels_per_second = 0;  // A part of the encoded ones.
+  double decoded_pixels_per_second = 0;
   double sent_bits_per_second = 0;      // To clients and to recording replicas.
   double recorded_bits_per_second = 0;  // Of all copies.
 };
