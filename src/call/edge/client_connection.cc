@@ -158,6 +158,8 @@ void ClientConnection::HandlePlacement(JoinRequest join, const NodeRecord& node)
   is_joining_ = false;
   if (node.identity != host_.context.membership.GetSelf().identity) {
     host_.context.counters.Increment("edge_redirects");
+    if (RemoteCells* cells = host_.context.remote_cells)
+      cells->AnnounceHome(admission_.call_id, node.identity.id);
     observer_->HandleRedirect(GetSignallingUrl(node));
     return Close();
   }

@@ -38,6 +38,8 @@ void RequestCellPlacement(RemoteCells& cells, const CallId& call_id, bool may_re
                      callback(placement ? std::optional(*placement) : std::nullopt);
                    }));
   };
+  if (const std::optional<CellId> home = may_redirect ? std::nullopt : cells.FindAnnouncedHome(call_id))
+    return handle_home(std::optional(CallHome{*home}));
   cells.ResolveHome(call_id, {.may_create = true}, guard.Bind(handle_home));
 }
 

@@ -27,7 +27,8 @@ CellId SelectEdgeCell(const CellTable& table, const CallId& call_id, CellId home
 
 // Resolves the call's home, which a new call gets in the local region if that has room. With `may_redirect`,
 // calls back with a node of the cell that `SelectEdgeCell` names. No value means that the client stays in the
-// local cell: it is that one, or the other is full or silent. `cells` must outlive `guard`.
+// local cell: it is that one, or the other is full or silent. Without `may_redirect`, it may call back at
+// once. `cells` must outlive `guard`.
 void RequestCellPlacement(RemoteCells& cells, const CallId& call_id, bool may_redirect, CallbackGuard& guard,
                           std::function<void(const Result<std::optional<CellPlacement>>&)> callback);
 

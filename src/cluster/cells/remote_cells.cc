@@ -11,6 +11,17 @@ namespace {
 constexpr TimeDelta kUnusedHomeTimeout = 30s;
 // Between two resolutions of one call's home.
 constexpr TimeDelta kMinResolutionInterval = 250ms;
+// Covers a client's handshake on a slow link.
+constexpr TimeDelta kAnnouncementLifetime = 2s;
+
+struct HomeAnnouncement {
+  static constexpr MessageType kType{"cells.home_announcement", Lane::kControl};
+
+  CallId call_id;  // Empty in a message that only opens a link.
+  CellId cell{};
+
+  RONDE_SERIALIZE(call_id, cell)
+};
 
 }  // namespace
 
@@ -37,6 +48,10 @@ RemoteCells::RemoteCells(Scheduler& scheduler, Messenger& messenger, Membership&
       notice_handler_(messenger.RegisterHandler<CellViewNotice>(
           [this](const MessageSender& sender, const CellViewNotice& notice) {
             GetCell(notice.cell).view->HandleNotice(sender.address, notice.version);
+          })),
+      announcement_handler_(messenger.RegisterHandler<HomeAnnouncement>(
+          [this](const MessageSender&, const HomeAnnouncement& message) {
+            HandleAnnouncement(message.call_id, message.cell);
           })) {
   membership.SetRemoteNodes(this);
   maintenance_timer_.StartPeriodic(CellViewSubscription::kInterval);
@@ -150,6 +165,30 @@ void RemoteCells::PresumeHome(const CallId& call_id, CellId cell_id) {
 std::optional<CellId> RemoteCells::FindHome(const CallId& call_id) const {
   const auto home = homes_.find(call_id);
   return home != homes_.end() ? home->second.cell_id : std::nullopt;
+}
+
+void RemoteCells::AnnounceHome(const CallId& call_id, NodeId node_id) {
+  if (const std::optional<CellId> cell_id = FindHome(call_id))
+    messenger_.Send(node_id, HomeAnnouncement{call_id, *cell_id});
+}
+
+void RemoteCells::HandleAnnouncement(const CallId& call_id, CellId cell_id) {
+  if (call_id.empty() || table_.FindCell(cell_id) == nullptr) return;
+  PresumeHome(call_id, cell_id);
+  if (FindHome(call_id) != cell_id) return;
+  homes_.at(call_id).announcement_time = scheduler_.GetNow();
+  if (cell_id == table_.GetSelf().id) return;
+  SelectNode(cell_id, call_id, scheduler_.GetNow() + kAnnouncementLifetime,
+             [this](const Result<NodeId>& node_id) {
+               if (node_id) messenger_.Send(*node_id, HomeAnnouncement());
+             });
+}
+
+std::optional<CellId> RemoteCells::FindAnnouncedHome(const CallId& call_id) const {
+  const auto home = homes_.find(call_id);
+  const bool is_recent =
+      home != homes_.end() && home->second.announcement_time > scheduler_.GetNow() - kAnnouncementLifetime;
+  return is_recent ? home->second.cell_id : std::nullopt;
 }
 
 void RemoteCells::StartResolution(const CallId& call_id, Home& home) {

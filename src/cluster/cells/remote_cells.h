@@ -59,6 +59,11 @@ class RemoteCells : public RemoteNodes {
   // For a home that a resume token names. It does not replace a known one.
   void PresumeHome(const CallId& call_id, CellId cell_id);
   std::optional<CellId> FindHome(const CallId& call_id) const;
+  // Tells a node to which a client is being directed. While the client connects, that node opens its link to
+  // the controller, and it need not ask the directory. That saves two round trips between regions.
+  void AnnounceHome(const CallId& call_id, NodeId node_id);
+  // Returns a home that another node has just resolved and announced.
+  std::optional<CellId> FindAnnouncedHome(const CallId& call_id) const;
   // Of remote nodes, selections and homes.
   size_t CountEntries() const;
 
@@ -82,6 +87,7 @@ class RemoteCells : public RemoteNodes {
   struct Home {
     std::optional<CellId> cell_id;
     Timestamp use_time;
+    Timestamp announcement_time = Timestamp::min();
     bool is_resolving = false;
     Timestamp next_resolution_time = Timestamp::min();
   };
@@ -101,6 +107,7 @@ class RemoteCells : public RemoteNodes {
   void HandleContactError(CellId cell_id, uint64_t contact, const Error& error);
   void StartResolution(const CallId& call_id, Home& home);
   void SetHome(const CallId& call_id, CellId cell_id);
+  void HandleAnnouncement(const CallId& call_id, CellId cell_id);
   void RunMaintenance();
 
   Scheduler& scheduler_;
@@ -117,6 +124,7 @@ class RemoteCells : public RemoteNodes {
   Timer request_timer_;
   Timer maintenance_timer_;
   Registration notice_handler_;
+  Registration announcement_handler_;
   CallbackGuard guard_;
 };
 

@@ -90,6 +90,15 @@ void RoomParticipant::HandleCallOverview(const Broadcast<CallOverview>& overview
   callbacks_.on_recording_fault(overview.GetValue().recording_fault);
 }
 
+// The room learns of it as of a refused composite. The next decision follows the end.
+void RoomParticipant::HandleInterruption(bool is_interrupted) {
+  if (!is_interrupted) return;
+  DeliveryDecision decision;
+  decision.mode = DeliveryMode::kRefuse;
+  decision.reason = DeliveryReason::kControlPlaneUnavailable;
+  callbacks_.on_decision(decision);
+}
+
 void RoomParticipant::HandleSlots(std::span<const ReceiveSlotAssignment> slots) {
   callbacks_.on_decision(slots.empty() ? std::nullopt : std::optional(*slots.front().decision));
 }

@@ -55,6 +55,7 @@ class RoomParticipant final : private ParticipantObserver, private MediaConnecti
 
  private:
   void HandleCallOverview(const Broadcast<CallOverview>& overview) override;
+  void HandleInterruption(bool is_interrupted) override;
   void HandleSlots(std::span<const ReceiveSlotAssignment> slots) override;
 
   const RtpParameters& GetParameters() const override { return connection_.GetParameters(); }

@@ -5,17 +5,20 @@
 namespace ronde {
 namespace {
 
-HttpResponse MakePlacementResponse(const NodeRecord& node, const NodeLoad& load) {
+HttpResponse DirectClient(const EdgeContext& context, const CallId& call_id, const NodeRecord& node,
+                          const NodeLoad& load) {
+  if (context.remote_cells != nullptr) context.remote_cells->AnnounceHome(call_id, node.identity.id);
   return MakeJsonResponse(
       {{"node_id", ToInteger(node.identity.id)}, {"url", node.public_url}, {"load", load.GetShare()}});
 }
 
 void PlaceInLocalCell(const EdgeContext& context, const CallId& call_id, CallbackGuard& guard,
                       const HttpResponder& responder) {
-  RequestPlacement(context.messenger, context.membership, {call_id, context.placement}, guard,
-                   [&context, responder](const NodeRecord& node) {
-                     responder(MakePlacementResponse(node, context.membership.GetLoad(node.identity.id)));
-                   });
+  RequestPlacement(
+      context.messenger, context.membership, {call_id, context.placement}, guard,
+      [&context, call_id, responder](const NodeRecord& node) {
+        responder(DirectClient(context, call_id, node, context.membership.GetLoad(node.identity.id)));
+      });
 }
 
 }  // namespace
@@ -35,14 +38,14 @@ void AddPlacementRoute(HttpRouter& router, const EdgeContext& context) {
               {ErrorCode::kUnavailable, "this node is cut off from the cluster: try another node"}));
         }
         if (context.remote_cells == nullptr) return PlaceInLocalCell(context, call_id, *guard, responder);
-        RequestCellPlacement(*context.remote_cells, call_id,
-                             context.placement == PlacementStrategy::kTogether, *guard,
-                             [&context, call_id, &guard = *guard,
-                              responder](const Result<std::optional<CellPlacement>>& placement) {
-                               if (!placement) return responder(MakeErrorResponse(placement.GetError()));
-                               if (!*placement) return PlaceInLocalCell(context, call_id, guard, responder);
-                               responder(MakePlacementResponse((*placement)->node, (*placement)->load));
-                             });
+        RequestCellPlacement(
+            *context.remote_cells, call_id, context.placement == PlacementStrategy::kTogether, *guard,
+            [&context, call_id, &guard = *guard,
+             responder](const Result<std::optional<CellPlacement>>& placement) {
+              if (!placement) return responder(MakeErrorResponse(placement.GetError()));
+              if (!*placement) return PlaceInLocalCell(context, call_id, guard, responder);
+              responder(DirectClient(context, call_id, (*placement)->node, (*placement)->load));
+            });
       });
 }
 

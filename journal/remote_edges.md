@@ -1,0 +1,52 @@
+# Edges outside a call's home
+
+**Problem.** With zones 80 and 160 ms apart, half of the calls were split by a fixed timeout, and a node at a 200 ms round trip always believed its monitors lost.
+A cell's membership cannot span regions, but a client should still use a node near it. Every role assumed one node list, one `IsRevoked`, and a revocation that ends a node's authority.
+
+## How a node learns of nodes elsewhere
+
+The options were compared by counting, for 12 cells of 200 nodes. Only the last was built.
+
+| Option | State and links of a node | Of a monitor | Lookup |
+|---|---|---|---|
+| A node follows the view of each cell that it uses | Up to 2,200 records. With 15% of the calls global, every node uses every cell. | 2,400 links | Local |
+| A node asks the other cell's monitors about single nodes | A link to each cell | 2,400 links | A handshake and a round trip, before the one to the controller |
+| Monitors mirror each other, and a node asks its own | The nodes of its calls | 55 more links, 2,400 records | 1 ms |
+
+The mirror also shortens a failover: a revocation crosses once, unasked. Making the question itself start the lookup (`IsRevoked`, `Send`) left relay, controller and SIP code unchanged.
+
+**Wrong guess:** that `FindNode` and `SelectController` should cover other cells too. The call migrator would then gather a call across regions, and a stale home would make a node refuse a call that
+it controls. Both stay local, and edges use `FindCallController`.
+
+## Moderation
+
+A revocation cannot be the fence, since a partition hides it. Options:
+
+| Option | Verdict |
+|---|---|
+| Commit the set of remote edges in the call's head | A resume would need a write, and so etcd. |
+| After a takeover, always wait one lease | Unsafe: a predecessor with a stale view grants for an unbounded time while the monitors are down. The model's variant `NO_COVERAGE` is that history. |
+| Ask every node of the home whether a lease that it granted is running | Chosen. It reuses the coverage round for local edges, and runs only when a change needs it. |
+
+The price: in a deployment, the first change on a node within 2.75 s of any revocation in its cell waits for the rest of that time, also for a call without remote edges.
+
+**Wrong guess:** that a controller which has adopted an edge's settings may grant a lease. That edge may have been cut off during a removal, and return while etcd is down (`GRANT_WITHOUT_RECORD`).
+Refusing every grant would stop remote media after a failover without etcd, so such a controller extends running leases only.
+
+The lease of 2.5 s lies between a failover of the controller at 300 ms (2.4 s by the budget) and the 3 s in which clients must be told.
+
+## What a cut-off client does
+
+Sending `reconnect` was the first plan. Each client would then create a peer connection several times a second for the whole partition, and a room cannot reconnect at all.
+Clients stay connected instead. Simulated, 300 ms, 1% loss, 48 participants, a partition of 14 s: video resumed 1,035 ms (median) and at most 1,573 ms after the healing.
+
+## Joins
+
+A first message to a node costs a handshake, and with 200 nodes on each side nearly every link is new. Data in the first packet could be replayed after a restart, so the handshake stays.
+The node that directs a client announces the home to the selected node instead, which opens the link meanwhile. In the same simulation without faults and with a fixed home, `join_ms` fell from
+1,048 to 756 ms (median), and from 2,470 to 2,266 ms (maximum); one run each.
+
+## Speech
+
+A remote edge cannot write a track ledger itself: each append would take a round trip, and it needs the home's etcd. It sends packets to the controller instead.
+**Wrong guess:** that the controller's receipt is enough. A controller that fails before its ledger is committed leaves no marker, so the edge keeps its packets until then.
