@@ -1,6 +1,6 @@
 # SIM-4: a refusal for load can take longer than 1 s
 
-**Open.** A model tester found it with `OverloadTest.ThreeTimesTheCpuLeavesAdmittedCallsServed` in a changed history. Of seeds 1 to 24, two exceed 1 s:
+**Fixed**; see the end. A model tester found it with `OverloadTest.ThreeTimesTheCpuLeavesAdmittedCallsServed` in a changed history. Of seeds 1 to 24, two exceed 1 s:
 seed 1 with 1,020 ms and seed 15 with 1,416 ms. The cores of that test are 13 times slower than normal. It was not tried on real processes.
 
 **Cause.** A burst of admissions and refused joins saturates a node for 1.5 s, until shedding takes effect. Each round trip of a new client waits in that
@@ -44,4 +44,26 @@ because of `kMinMeasuredWeight`. Below a load of 0.35 it ignores its measurement
 
 Each lets seed 1 pass, and none was adopted: the first three change only the history, and the last extrapolates from a low load, which once refused clients of `peak_mix`.
 So the forecast is not the whole cause. The next attempt should bound the time that refused clients take on the packet path.
-The assertion on `admitted_served_share` is an expected failure until then, with its seed, workload and limit unchanged.
+
+## The fix
+
+A trace of each sample showed why single attempts had failed: three causes each suffice.
+
+1. A node with a few clients ignored its measurement. It now uses the **lowest** cost per client of the last second, from a load of 8%. Handshakes and stalls only raise samples,
+   so the lowest does not have the error that once refused clients of `peak_mix`. It is divided by the cores, because one thread does all the work at a low load.
+2. A node **without** clients has no measurement, and placement sends it every call that the others refuse: 14 clients in 200 ms. It now assumes the lowest cost that another node publishes.
+3. Refusals were a load without a bound. Each now adds to a backlog that drains at 3% of the packet path, and the retry period of new calls doubles with that backlog, up to 32 s.
+
+| Variant, with the admission limit of [zone_reserve.md](zone_reserve.md) | Seeds | Above 1 s | Longest refusal (ms) | Below 0.999 |
+|---|---|---|---|---|
+| Before | 40 | 10 | 2,097 | 14 |
+| All three | 60 | 0 | 355 | 0 |
+| Without 1 and 2 | 60 | 7 | 1,533 | 3 |
+| Without 2 | 40 | 4 | 1,328 | 0 |
+| Without 3 | 60 | 2 | 1,140 | 1 |
+
+In a full cluster, the node that a client reaches first also refuses a new call itself instead of redirecting it. That had no effect here, since this workload's clients are not redirected.
+
+**Cost.** Freed capacity can stay unused for up to 32 s while very many calls wait. Two fields in a node's load.
+
+**Tests.** Both tests assert 1 s again, and the first `admitted_served_share`. `EmptyNodeAdmitsABurstAtTheCostThatOthersHaveMeasured` and `SpreadsRetriesWhileRefusalsTakeTooMuchTime` of `OverloadControlTest`.

@@ -25,3 +25,6 @@ and then spends its time on refusals. Each variant ran with the seeds 1 to 6; no
 
 So a larger reserve alone does not keep the bound: the resumes and the retries of refused clients share the saturated thread. Serving resumes first is left to try.
 The tester's script needs 6 CPUs, and was not run.
+
+**Partly fixed** by [the zone's reserve](zone_reserve.md) and [the fix of SIM-4](sim_4_late_refusal.md). Of the seeds 1 to 32, two exceed 3 s; before, all of 1 to 16 did. The median of the longest resumes fell from 4.4 to 1.5 s.
+In the traced one, the cluster admitted its first calls before any node had a measurement, and three calls then moved to a survivor that had room for one.

@@ -17,6 +17,7 @@ double MeasureFigure(const std::string& workload, std::string_view pointer) {
   return boost::json::value(CreateRunReport(history).figures).at_pointer(pointer).to_number<double>();
 }
 
+// About one history in 16 shows it.
 TEST(KnownIssueFigureTest, VideoResumesWithin3SecondsAtTheAdmissionLimit) {
   const std::string workload = R"(
     duration_s = 22
@@ -28,7 +29,7 @@ TEST(KnownIssueFigureTest, VideoResumesWithin3SecondsAtTheAdmissionLimit) {
       { at_s = 12, for_s = 5, action = "kill_node", target = "most_participants" },
     ])";
   bool is_promise_kept = true;
-  for (int seed = 1; seed <= 8 && is_promise_kept; ++seed)
+  for (int seed = 1; seed <= 120 && is_promise_kept; ++seed)
     is_promise_kept = MeasureFigure(fmt::format("seed = {}{}", seed, workload), "/resume_ms/max") <= 3000;
   ExpectKnownIssue("TIME-12", is_promise_kept);
 }

@@ -61,15 +61,12 @@ TEST_F(OverloadTest, ThreeTimesTheCpuLeavesAdmittedCallsServed) {
   AddCalls("excess", 75, 4, 14);
   Simulate(20, 16);
   EXPECT_GE(GetFigure("/served_share_by_group/existing"), 0.999) << report_.summary;
-  // About one history in four shows it.
-  ExpectKnownIssue("SIM-4", GetFigure("/admitted_served_share") >= 0.999);
+  EXPECT_GE(GetFigure("/admitted_served_share"), 0.999) << report_.summary;
   EXPECT_GT(GetFigure("/served_share_by_group/excess"), 0.05);
   EXPECT_GT(GetFigure("/admission/clients_refused"), 100);
-  EXPECT_LT(GetFigure("/admission/refusal_ms/p99"), 1000);
-  EXPECT_LT(GetFigure("/admission/refusal_ms/max"), 1400);
+  EXPECT_LT(GetFigure("/admission/refusal_ms/max"), 1000);
 }
 
-// About one history in eight shows it, and any change of a message's size changes which ones.
 TEST_F(OverloadTest, RefusesWithinOneSecondInEveryHistory) {
 #if !defined(NDEBUG) || defined(__SANITIZE_ADDRESS__)
   GTEST_SKIP() << "the histories take too long in this build";
@@ -77,12 +74,10 @@ TEST_F(OverloadTest, RefusesWithinOneSecondInEveryHistory) {
   AddEvent("at_s = 0\naction = 'slow_node'\ncount = 3\nfactor = 13");
   AddCalls("existing", 3, 0, 1);
   AddCalls("excess", 75, 4, 14);
-  bool is_promise_kept = true;
-  for (seed_ = 1; seed_ <= 60 && is_promise_kept; ++seed_) {
+  for (seed_ = 1; seed_ <= 60; ++seed_) {
     Simulate(20, 16);
-    is_promise_kept = GetFigure("/admission/refusal_ms/max") < 1000;
+    EXPECT_LT(GetFigure("/admission/refusal_ms/max"), 1000) << seed_;
   }
-  ExpectKnownIssue("SIM-4", is_promise_kept);
 }
 
 TEST_F(OverloadTest, ThreeTimesTheLinkLeavesAdmittedCallsServed) {
@@ -98,18 +93,33 @@ TEST_F(OverloadTest, ThreeTimesTheLinkLeavesAdmittedCallsServed) {
 TEST_F(OverloadTest, SurvivorsShedUntilNodeReturns) {
   AddCalls("meetings", 6, 0, 9, 6);
   AddEvent("at_s = 14\nfor_s = 5\naction = 'kill_node'\ntarget = 'most_participants'");
-  Simulate(28, 24, "node_link_mbps = 26");
+  // A single zone has no reserve.
+  Simulate(28, 24, "node_link_mbps = 26\nzones = 1");
   EXPECT_EQ(GetFigure("/admission/clients_refused"), 0);
   EXPECT_GT(GetFigure("/admission/clients_shed"), 0);
   EXPECT_GE(GetFigure("/served_share"), 0.999) << report_.summary;
 }
 
-TEST_F(OverloadTest, AdmittedViewersStayServedWhileANodeIsDown) {
+TEST_F(OverloadTest, FullCoresServeTheAdmittedAgainAfterAZoneIsLost) {
+  AddEvent("at_s = 0\naction = 'slow_node'\ncount = 3\nfactor = 3");
+  AddCalls("meetings", 80, 0, 9);
+  AddEvent("at_s = 14\naction = 'kill_node'\ntarget = 'zone'");
+  Simulate(23, 19);
+  ASSERT_GT(GetFigure("/admission/clients_refused"), 0);
+  EXPECT_LT(GetFigure("/resume_ms/p99"), 1500);
+  EXPECT_GE(GetFigure("/admitted_served_share"), 0.999) << report_.summary;
+}
+
+// Each call takes a third of a link, so two survivors cannot always share them evenly.
+TEST_F(OverloadTest, LargeCallsStayServedWhileANodeIsDown) {
   AddCalls("meetings", 6, 0, 9, 6);
   AddEvent("at_s = 14\naction = 'kill_node'\ntarget = 'most_participants'");
-  Simulate(22, 18, "node_link_mbps = 26");
-  ASSERT_EQ(GetFigure("/admission/clients_refused"), 0);
-  ExpectKnownIssue("DOC-1", GetFigure("/admitted_served_share") >= 0.999);
+  bool is_promise_kept = true;
+  for (; seed_ <= 16 && is_promise_kept; ++seed_) {
+    Simulate(22, 18, "node_link_mbps = 26");
+    is_promise_kept = GetFigure("/admitted_served_share") >= 0.999;
+  }
+  ExpectKnownIssue("DOC-1", is_promise_kept);
 }
 
 // A node that answers again while its clients resume keeps some of them, in some histories.

@@ -140,6 +140,27 @@ json::object MeasureUnsampledClients(const RunHistory& history) {
           {"rejoined_ms", ToJson(rejoin_latency)}};
 }
 
+// The admitted seconds after the first node fault, except those that touch the recovery time of any.
+ShareCounter MeasureServiceAfterFaults(const RunHistory& history, const RunFindings& findings) {
+  constexpr TimeDelta kRecoveryTime = 5s;
+  ShareCounter served;
+  for (size_t index = 0; index < findings.timeline.size(); ++index) {
+    // It has the subscription-seconds that start within it, which end up to 2 s after its start.
+    const RunTime start = index * 1s;
+    const auto has_begun = [&](const NodeEventRecord& event) { return event.apply_time < start + 2s; };
+    const auto is_recovering = [&](const NodeEventRecord& event) {
+      return has_begun(event) &&
+             start < std::chrono::floor<std::chrono::seconds>(event.apply_time) + kRecoveryTime;
+    };
+    if (std::ranges::none_of(history.node_events, has_begun) ||
+        std::ranges::any_of(history.node_events, is_recovering))
+      continue;
+    const ShareCounter& second = findings.timeline[index].admitted_served;
+    served.AddCases(second.part, second.total);
+  }
+  return served;
+}
+
 // True if the client had to join or dial again as a new participant, or was not back when it left.
 bool WasDropped(const ClientHistory& client) {
   const ConnectionRecord* last_joined = nullptr;
@@ -194,6 +215,7 @@ json::object CreateReportFigures(const RunHistory& history, const RunAnalysis& a
   figures["quality_gate_failures"] = json::value_from(gate_failures);
   figures["run_errors"] = json::value_from(analysis.run_errors);
   AddServedFigures(workload, findings, figures);
+  figures["admitted_served_share_after_faults"] = ToJson(MeasureServiceAfterFaults(history, findings));
   for (const auto& [key, latency] : kLatencyKeys) figures[key] = ToJson((findings.*latency).histogram);
   figures["resume_ms_by_action"] = ToJson(findings.resume_latency_by_action);
   figures["resume_ms_by_kind"] = ToJson(findings.resume_latency_by_kind);

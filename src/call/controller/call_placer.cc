@@ -1,7 +1,7 @@
 #include "call/controller/call_placer.h"
 
 #include "cluster/membership/rendezvous_hash.h"
-#include "cluster/overload/overload_control.h"
+#include "cluster/overload/cluster_capacity.h"
 
 namespace ronde {
 namespace {
@@ -41,7 +41,7 @@ Result<CellPlacement> CallPlacer::PlaceFromOtherCell(const CallId& call_id, Part
   const NodeId node_id = PlaceParticipant({call_id}, std::move(call_counts));
   const NodeLoad load = membership.GetLoad(node_id);
   if (GetAdmissionShare(load) >=
-      GetNodeAdmissionLimit(ClientPriority::kJoin, membership.GetSchedulableNodes()))
+      MeasureClusterCapacity(membership).GetNodeAdmissionLimit(ClientPriority::kJoin))
     return Error{ErrorCode::kResourceExhausted, "the cell has no room for call_id=" + call_id};
   return CellPlacement{*membership.FindNode(node_id), load};
 }
@@ -53,7 +53,8 @@ NodeId CallPlacer::SelectCallNode(const PlacementRequest& request, ParticipantCo
   std::vector<EdgeCandidate> candidates;
   size_t new_node_count = 0;
   double total_load = 0;
-  const double limit = GetNodeAdmissionLimit(ClientPriority::kNewCall, nodes);
+  const double limit =
+      MeasureClusterCapacity(context_.membership).GetNodeAdmissionLimit(ClientPriority::kNewCall);
   const auto get_share = [&](const NodeRecord& node) {
     return GetAdmissionShare(context_.membership.GetLoad(node.identity.id));
   };
@@ -84,7 +85,8 @@ NodeId CallPlacer::SelectLightlyLoadedNode() const {
   };
   const NodeId first = draw_node();
   const NodeId second = draw_node();
-  const double limit = GetNodeAdmissionLimit(ClientPriority::kNewCall, nodes);
+  const double limit =
+      MeasureClusterCapacity(context_.membership).GetNodeAdmissionLimit(ClientPriority::kNewCall);
   const auto get_cost = [&](NodeId node_id) {
     return std::pair(GetAdmissionShare(context_.membership.GetLoad(node_id)) >= limit, EstimateLoad(node_id));
   };

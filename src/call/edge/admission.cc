@@ -109,6 +109,8 @@ std::vector<const NodeRecord*> MoveOtherZonesFirst(const Membership& membership,
   return standbys;
 }
 
+}  // namespace
+
 // The members of a group compute this at different times, so only an overload changes the order.
 std::vector<const NodeRecord*> RankGroupStandbys(const Membership& membership, std::string_view group) {
   std::vector<const NodeRecord*> nodes = RankOtherNodes(membership, group);
@@ -123,8 +125,6 @@ std::vector<const NodeRecord*> RankGroupStandbys(const Membership& membership, s
       candidates, [&](const NodeRecord* node) { return !IsEdgeOverloaded(get_load(node), mean_load); });
   return MoveOtherZonesFirst(membership, nodes);
 }
-
-}  // namespace
 
 std::vector<std::string> SelectStandbys(const EdgeContext& context, ParticipantId participant_id,
                                         std::string_view group) {

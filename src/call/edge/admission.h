@@ -50,6 +50,7 @@ std::vector<const NodeRecord*> RankStandbys(const Membership& membership, Partic
 // Returns a name for the clients that share their standbys, so that they stay together in a failover.
 // `member_index` counts the call's clients on this node.
 std::string SelectStandbyGroup(const Membership& membership, const CallId& call_id, size_t member_index);
+std::vector<const NodeRecord*> RankGroupStandbys(const Membership& membership, std::string_view group);
 // Returns the signalling URLs of other nodes. The placement strategy ranks them by `group` or
 // `participant_id`.
 std::vector<std::string> SelectStandbys(const EdgeContext& context, ParticipantId participant_id,

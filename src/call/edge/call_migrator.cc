@@ -96,8 +96,8 @@ void CallMigrator::MoveCalls() {
   is_relieving_ =
       !return_times_.empty() &&
       (is_relieving_ ||
-       load > GetAdmissionLimit(ClientPriority::kJoin, membership.GetLiveNodes()) + kReliefMargin) &&
-      load > overload_.GetMeanNodeLoad() + kReliefMargin;
+       load > overload_.GetClusterCapacity().GetAdmissionLimit(ClientPriority::kJoin) + kReliefMargin) &&
+      load > overload_.GetClusterCapacity().mean_load + kReliefMargin;
   const auto is_split = [](const auto& entry) {
     return entry.second.GetState().participant_count > entry.second.CountMembers();
   };
@@ -143,7 +143,7 @@ void CallMigrator::GatherCall(const CallId& call_id, const LocalCall& call) {
 
 void CallMigrator::RelieveNode(const std::map<CallId, LocalCall>& calls) {
   const double load = overload_.GetNodeLoad();
-  double excess = load - overload_.GetMeanNodeLoad();
+  double excess = load - overload_.GetClusterCapacity().mean_load;
   for (const auto& [end_time, leaving_load] : leaving_loads_) excess -= leaving_load;
   const bool was_congested = overload_.GetLoads().network > 0;
   excess = std::min(excess, was_congested ? kMaxRelievedLoadAfterCongestion : kMaxRelievedLoadPerInterval);
@@ -163,7 +163,7 @@ void CallMigrator::RelieveNode(const std::map<CallId, LocalCall>& calls) {
 // Only a few nodes are compared, so that the nodes of a large cluster do not all choose the same.
 const NodeRecord* CallMigrator::SelectReturnedNode() {
   const NodeRecord* target = nullptr;
-  double min_load = overload_.GetMeanNodeLoad() - kReliefMargin;
+  double min_load = overload_.GetClusterCapacity().mean_load - kReliefMargin;
   for (int index = 0; index < kTargetCandidateCount; ++index) {
     const auto offset = static_cast<ptrdiff_t>(context_.scheduler.GenerateRandom() % return_times_.size());
     const NodeId node_id = std::next(return_times_.begin(), offset)->first;

@@ -122,6 +122,11 @@ Status ClientConnection::Join(const JoinRequest& join) {
     return join.resume || (node != nullptr && node->IsDraining()) ? error
                                                                   : MakeControlPlaneError(error.message);
   }
+  // A redirect to a node that refuses too would double the cost and the time of the refusal.
+  if (!host_.overload.HasClusterRoomFor(ClientPriority::kNewCall) && !host_.has_members(admission_.call_id)) {
+    if (!is_call_running_) return FindCallAndJoin(join);
+    if (!*is_call_running_) return AdmitLoad(join);
+  }
   is_joining_ = true;
   RequestPlacement(context.messenger, context.membership,
                    {admission_.call_id, context.placement, context.membership.GetSelf().identity.id}, guard_,
@@ -168,6 +173,18 @@ void ClientConnection::HandlePlacement(JoinRequest join, const NodeRecord& node)
   if (const Status status = Join(join); !status) CloseWithError(status.GetError());
 }
 
+Status ClientConnection::FindCallAndJoin(const JoinRequest& join) {
+  is_joining_ = true;
+  RequestCallEdges(host_.context.messenger, host_.context.membership, admission_.call_id, guard_,
+                   [this, join](const CallEdges& edges) {
+                     if (IsClosing()) return;
+                     is_joining_ = false;
+                     is_call_running_ = !edges.empty();
+                     if (const Status status = Join(join); !status) CloseWithError(status.GetError());
+                   });
+  return kOk;
+}
+
 // It precedes the parsing of the offer, so that a refusal is cheap.
 Status ClientConnection::AdmitLoad(const JoinRequest& join) {
   OverloadControl& overload = host_.overload;
@@ -178,13 +195,7 @@ Status ClientConnection::AdmitLoad(const JoinRequest& join) {
     priority = ClientPriority::kJoin;
   } else if (!is_call_running_ && !overload.HasRoomFor(priority) &&
              overload.HasRoomFor(ClientPriority::kJoin)) {
-    is_joining_ = true;
-    RequestCallEdges(host_.context.messenger, host_.context.membership, admission_.call_id, guard_,
-                     [this, join](const CallEdges& edges) {
-                       is_call_running_ = !edges.empty();
-                       HandlePlacement(join, host_.context.membership.GetSelf());
-                     });
-    return kOk;
+    return FindCallAndJoin(join);
   }
   if (Status status = overload.AdmitClient(priority, admission_.call_id); !status) return status;
   load_registration_ = overload.AddClient(priority, admission_.call_id, EstimateClientWeight(join));
@@ -239,8 +250,10 @@ Status ClientConnection::PrepareSession(const JoinRequest& join) {
 
 Status ClientConnection::StartSession(const JoinRequest& join, PreparedOffer offer) {
   const EdgeContext& context = host_.context;
-  standby_group_ = SelectStandbyGroup(context.membership, admission_.call_id,
-                                      host_.get_call(admission_.call_id).CountMembers());
+  StandbyGroups::Member member =
+      host_.standby_groups.AddMember(admission_.call_id, host_.get_call(admission_.call_id).CountMembers());
+  standby_group_ = std::move(member.group_name);
+  standby_group_registration_ = std::move(member.registration);
 
   EdgeCall& call = host_.get_call(admission_.call_id);
   if (const std::optional<DepartureReason> reason = call.FindEviction(admission_.participant)) {

@@ -3,6 +3,7 @@
 #include "call/edge/call_preview.h"
 #include "call/edge/client_observer.h"
 #include "call/edge/participant_session.h"
+#include "call/edge/standby_groups.h"
 #include "cluster/overload/overload_control.h"
 #include "rtc/webrtc/webrtc_transport.h"
 
@@ -16,6 +17,7 @@ class ClientConnection {
   struct Host {
     const EdgeContext& context;
     OverloadControl& overload;
+    StandbyGroups& standby_groups;
     WebRtcTransport& transport;
     KeyRing token_key;
     TurnConfig turn;
@@ -70,6 +72,8 @@ class ClientConnection {
   // Resolves the call's home, and redirects the client if another cell of this region serves the call.
   void StartCellPlacement(const JoinRequest& join);
   void HandlePlacement(JoinRequest join, const NodeRecord& node);
+  // Repeats `Join` once the controller has told whether the call is running.
+  Status FindCallAndJoin(const JoinRequest& join);
   Status AdmitLoad(const JoinRequest& join);
   // Answers the offer, and has a new participant's join committed.
   Status PrepareSession(const JoinRequest& join);
@@ -92,6 +96,7 @@ class ClientConnection {
   Registration load_registration_;
   Registration pending_join_;  // While the join is being committed.
   std::string standby_group_;
+  Registration standby_group_registration_;
   std::vector<std::string> standbys_;
   uint32_t token_key_version_ = 0;
   Timer join_timer_;

@@ -16,8 +16,10 @@ bool CanErase(const EdgeCall& call) { return call.IsIdle() && !call.IsReferenced
 EdgeService::EdgeService(const EdgeContext& context, OverloadControl& overload, WebRtcTransport& transport,
                          KeyRing token_key, TurnConfig turn)
     : context_(context),
+      standby_groups_(context.membership),
       host_{context_,
             overload,
+            standby_groups_,
             transport,
             std::move(token_key),
             std::move(turn),

@@ -35,6 +35,7 @@ class EdgeService {
   void RunMaintenance();
 
   const EdgeContext context_;
+  StandbyGroups standby_groups_;
   const ClientConnection::Host host_;
   std::map<CallId, EdgeCall> calls_;
   std::map<uint64_t, ClientConnection> connections_;

@@ -8,7 +8,7 @@ namespace ronde {
 namespace {
 
 // Admission compares only high loads with its limits.
-int GetLoadTolerance(int load_percent) { return load_percent < 45 ? 10 : 2; }
+int GetLoadTolerance(int load_percent) { return load_percent < 35 ? 10 : 2; }
 
 }  // namespace
 
@@ -17,11 +17,13 @@ void LoadTable::UpdateLoad(NodeId node_id, NodeLoad load) {
   if (const auto entry = loads_by_version_.find(version); entry != loads_by_version_.end()) {
     const NodeLoad& published = entry->second.second;
     const int64_t difference = int64_t{load.participant_count} - published.participant_count;
-    if (load.slots_used == published.slots_used &&
+    if (load.slots_used == published.slots_used && load.capacity == published.capacity &&
         load.is_refusing_clients == published.is_refusing_clients &&
         load.is_refusing_renditions == published.is_refusing_renditions &&
         load.unusable_slot_count == published.unusable_slot_count &&
         load.provisional_slot_count == published.provisional_slot_count &&
+        std::abs(int64_t{load.client_cost_percent} - published.client_cost_percent) <=
+            published.client_cost_percent / 4 &&
         std::abs(difference) <= published.participant_count / 8 &&
         std::abs(load.load_percent - published.load_percent) <= GetLoadTolerance(published.load_percent)) {
       return;

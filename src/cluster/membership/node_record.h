@@ -54,11 +54,16 @@ struct NodeLoad {
   int unusable_slot_count = 0;
   // The used slots that a recording which lost its node may still preempt.
   int provisional_slot_count = 0;
+  // The clients that its cores and its link carry at an assumed cost. It only compares nodes. Zero if
+  // unknown.
+  int capacity = 0;
+  // What a client costs on one of its cores, in percent of the assumed cost. Zero while it is nearly idle.
+  int client_cost_percent = 0;
 
   double GetShare() const { return load_percent / 100.0; }
   bool operator==(const NodeLoad&) const = default;
   RONDE_SERIALIZE(slots_used, participant_count, load_percent, is_refusing_clients, is_refusing_renditions,
-                  unusable_slot_count, provisional_slot_count)
+                  unusable_slot_count, provisional_slot_count, capacity, client_cost_percent)
 };
 
 }  // namespace ronde

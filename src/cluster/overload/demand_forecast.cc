@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 
 namespace ronde {
 namespace {
@@ -32,6 +33,13 @@ double DemandForecast::GetCost(double min_cost) const {
   // The clients that have not settled cause part of the usage already.
   const double weight = samples_.empty() ? 0 : std::max(settled_weight_, samples_.back().client_weight);
   return std::max(usage_ / std::max(weight, kMinMeasuredWeight), min_cost);
+}
+
+double DemandForecast::GetLowestCost() const {
+  double cost = HUGE_VAL;
+  for (const Sample& sample : samples_)
+    cost = std::min(cost, sample.usage / std::max(sample.client_weight, 1.0));
+  return cost;
 }
 
 double DemandForecast::PredictUsage(double client_weight, double min_cost) const {

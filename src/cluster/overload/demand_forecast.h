@@ -18,6 +18,9 @@ class DemandForecast {
   double GetUsage() const { return usage_; }
   // The usage per weight, or `min_cost` if that is higher.
   double GetCost(double min_cost) const;
+  // The lowest usage per weight of the last second's samples, which neither handshakes nor stalls raise.
+  double GetLowestCost() const;
+  double GetSettledWeight() const { return settled_weight_; }
   // `min_cost` is the least usage per weight that is assumed for the clients that are not measured yet.
   double PredictUsage(double client_weight, double min_cost) const;
 

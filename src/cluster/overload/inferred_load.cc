@@ -10,6 +10,8 @@ namespace {
 constexpr double kMinLoad = 0.7;
 constexpr double kInitialLoad = 0.8;
 constexpr double kMaxLoad = 1.05;
+// The load falls from here once the excess has ended.
+constexpr double kRecoveryLoad = 0.88;
 // Per sample, while video is shed and afterwards. The first restores one level in 5 s and all in 9 s. A
 // faster fall renews the excess more often.
 constexpr double kDecreaseWhileShedding = 0.0008;
@@ -24,13 +26,14 @@ void InferredLoad::AddSample(bool has_excess, bool is_shedding) {
     load_ = is_cause_of_shedding_ ? kMaxLoad : std::clamp(load_ + increase_, kInitialLoad, kMaxLoad);
     return;
   }
-  load_ = std::min(load_, LoadShedder::kTargetLoad) -
-          (is_cause_of_shedding_ ? kDecreaseWhileShedding : kDecrease);
+  load_ = std::min(load_, kRecoveryLoad) - (is_cause_of_shedding_ ? kDecreaseWhileShedding : kDecrease);
   if (load_ < kMinLoad) load_ = 0;
 }
 
 double InferredLoad::GetSheddingLoad() const {
-  return is_cause_of_shedding_ || load_ > LoadShedder::kMaxLoad ? load_ : 0;
+  if (load_ > LoadShedder::kMaxLoad) return load_;
+  // Video returns in proportion to the load's fall.
+  return is_cause_of_shedding_ && load_ > 0 ? LoadShedder::kTargetLoad - (kRecoveryLoad - load_) : 0;
 }
 
 }  // namespace ronde

@@ -17,6 +17,10 @@ constexpr TimeDelta kQueueDelayPerLevel = 250ms;
 // A higher gain restores video sooner, and overshoots more, since a paused layer takes half a second to
 // return.
 constexpr double kRestoreGain = 1.2;
+// A decrease in proportion to the headroom would approach zero for ever on a node whose full load is near the
+// target, as that of a survivor is. So the last viewers return in steps of at least this much per sample.
+constexpr double kMinFinalDecrease = 0.04;
+constexpr double kMaxFinalDepth = 0.4;
 // Per sample, for the second level. Each viewer that leaves it needs keyframes of its larger layers.
 constexpr double kMaxLayerDecrease = 0.2;
 // Room for a surge is made before it arrives, on the assumption that a level saves this much load.
@@ -43,7 +47,9 @@ void LoadShedder::AddSample(double load, double surge, TimeDelta queue_delay) {
                       kMaxDepth);
   } else {
     const double recent_load = std::max(load, loads_[(sample_count_ + kSampleCount - 2) % kSampleCount]);
-    const double decrease = kRestoreGain * std::max(kTargetLoad - recent_load - surge, 0.0);
+    const double headroom = kTargetLoad - recent_load - surge;
+    double decrease = kRestoreGain * std::max(headroom, 0.0);
+    if (headroom > 0 && depth_ <= kMaxFinalDepth) decrease = std::max(decrease, kMinFinalDecrease);
     const double min_depth = depth_ > 1 ? std::min(depth_, 2.0) - kMaxLayerDecrease : 0;
     depth_ = std::max(depth_ - decrease, min_depth);
   }

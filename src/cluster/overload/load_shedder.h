@@ -13,8 +13,9 @@ class LoadShedder {
   static constexpr double kMaxDepth = 4;
   // Above this load, bursts no longer drain before the next ones.
   static constexpr double kMaxLoad = 0.96;
-  // The depth falls in proportion to the distance from this load.
-  static constexpr double kTargetLoad = 0.88;
+  // The depth falls in proportion to the distance from this load. It exceeds the load of the survivors of a
+  // zone's loss, whose viewers would otherwise never return.
+  static constexpr double kTargetLoad = 0.95;
 
   // `load` is the highest share of a capacity that was used in the last interval.
   // `surge` is the load that clients which have just resumed are about to add.

@@ -10,13 +10,6 @@
 namespace ronde {
 namespace {
 
-// The loss of one zone of three adds half to the load of the others.
-constexpr double kNewCallLimitWithReserve = 0.68;
-constexpr double kNewCallLimitWithoutReserve = 0.85;
-// Lets the calls that were admitted fill up.
-constexpr double kJoinAllowance = 0.04;
-// The reserve is the cluster's, so one node may exceed the limit by this much while the mean does not.
-constexpr double kImbalanceAllowance = 0.05;
 // More packets would take time that running renditions need.
 constexpr double kEncoderLimit = 0.9;
 // Until the median of the encoder load includes a new rendition.
@@ -32,6 +25,8 @@ constexpr TimeDelta kQueueDrainTime = 400ms;
 // Assumed per weight until it is measured. A higher cost admits a burst on an idle node in smaller steps.
 constexpr double kMinCoreCost = 1.0 / 620;
 constexpr double kMinBitRateCost = 1.2e6;
+// A lower load is mostly the fixed work of a node.
+constexpr double kMinMeasuredLoad = 0.08;
 // A lower load is mostly handshakes and small batches, so it overstates what further clients cost.
 constexpr double kMinExtrapolatedLoad = 0.35;
 // A higher load per weight is caused by other processes, so refusals and shedding would not lower it.
@@ -60,25 +55,22 @@ constexpr TimeDelta kPredictedRetryPeriod = 2s;
 constexpr TimeDelta kMeasuredRetryPeriod = 8s;
 // For new calls in a lasting congestion, to which each attempt adds a handshake and an offer.
 constexpr TimeDelta kCongestedRetryPeriod = 32s;
-// A client that resumes costs more at first: handshakes, keyframes, and every layer until some are paused.
-constexpr double kSurgeFactor = 2.2;
-constexpr double kSurgeDecay = 0.85;  // Per sample, as the measurements take over.
-constexpr TimeDelta kMeanLoadLifetime = 200ms;
+// A refusal, with its handshake, takes as much of the packet path as serving a browser for this long.
+constexpr TimeDelta kRefusalCost = 200ms;
+// Beyond this load, retries are spread over a longer period. A lower one leaves freed capacity unused for
+// longer.
+constexpr double kMaxRefusalLoad = 0.03;
+constexpr int kRetryPeriodPerBacklog = 4;
+// Of the load that resumed clients are about to add, per sample, as the measurements take over.
+constexpr double kSurgeDecay = 0.85;
+// Batches grow with the load, so full cores that keep their input waiting for less still serve everyone.
+constexpr TimeDelta kMaxHarmlessQueueDelay = 5ms;
+constexpr double kMaxHarmlessLoad = LoadShedder::kTargetLoad - 0.01;
+constexpr TimeDelta kClusterCapacityLifetime = 200ms;
 
 constexpr std::array<std::string_view, 3> kClassNames = {"new_calls", "joins", "resumes"};
 
 }  // namespace
-
-double GetAdmissionLimit(ClientPriority priority, std::span<const NodeRecord> nodes) {
-  const bool has_several_zones =
-      std::ranges::any_of(nodes, [&](const NodeRecord& node) { return node.zone != nodes.front().zone; });
-  return (has_several_zones ? kNewCallLimitWithReserve : kNewCallLimitWithoutReserve) +
-         (priority == ClientPriority::kNewCall ? 0 : kJoinAllowance);
-}
-
-double GetNodeAdmissionLimit(ClientPriority priority, std::span<const NodeRecord> nodes) {
-  return GetAdmissionLimit(priority, nodes) + kImbalanceAllowance;
-}
 
 OverloadControl::OverloadControl(Config config, Scheduler& scheduler, Membership& membership,
                                  Counters& counters)
@@ -95,6 +87,10 @@ OverloadControl::OverloadControl(Config config, Scheduler& scheduler, Membership
     counters.GetCounter(fmt::format("overload_refused_{}", name));
   if (!config_.measure_usage) return;
   packet_path_core_count_ = config_.measure_usage().packet_path_core_count;
+  const double link_capacity =
+      config_.link_rate ? static_cast<double>(config_.link_rate->GetBitsPerSecond()) / kMinBitRateCost
+                        : HUGE_VAL;
+  capacity_ = static_cast<int>(std::min(packet_path_core_count_ / kMinCoreCost, link_capacity));
   sample_timer_.StartAfter(kSampleInterval);
 }
 
@@ -110,9 +106,25 @@ double OverloadControl::NewCall::GetGrowthWeight(Timestamp now) const {
   return client_weight * missing_count * std::clamp(2 * remaining_share, 0.0, 1.0);
 }
 
+double OverloadControl::MeasureCoreCost() const {
+  return packet_path_.GetUsage() >= kMinMeasuredLoad ? packet_path_.GetLowestCost() : 0;
+}
+
+// A node without clients would otherwise attract a whole burst, and admit it at the assumed cost.
+double OverloadControl::GetMinClientCost() const {
+  double core_cost = MeasureCoreCost();
+  if (core_cost == 0) {
+    core_cost = kMinCoreCost * GetClusterCapacity().client_cost_percent / 100;
+    if (packet_path_.GetSettledWeight() >= kMeanCallSize)
+      core_cost = std::min(core_cost, packet_path_.GetLowestCost());
+  }
+  // At a low load, one thread does the work that the others will share.
+  return std::max(core_cost, kMinCoreCost) / std::min(packet_path_core_count_, kMaxAssumedCoreCount);
+}
+
 OverloadControl::Loads OverloadControl::PredictLoads(double client_weight) const {
   if (!config_.measure_usage) return {};
-  const double min_cost = kMinCoreCost / std::min(packet_path_core_count_, kMaxAssumedCoreCount);
+  const double min_cost = GetMinClientCost();
   const double usage = packet_path_.GetUsage();
   const double max_load = usage < kMinExtrapolatedLoad ? usage + min_cost * client_weight : HUGE_VAL;
   return {std::min(packet_path_.PredictUsage(client_weight, min_cost), max_load),
@@ -125,13 +137,17 @@ double OverloadControl::GetNodeLoad() const {
   return std::max({loads.packet_path, loads.link, shedder_.GetDepth() > 0 ? 1.0 : 0.0});
 }
 
-double OverloadControl::GetMeanNodeLoad() const {
-  if (scheduler_.GetNow() < mean_load_expiry_time_) return mean_load_;
-  mean_load_expiry_time_ = scheduler_.GetNow() + kMeanLoadLifetime;
-  const std::vector<NodeRecord>& nodes = membership_.GetSchedulableNodes();
-  double total_load = 0;
-  for (const NodeRecord& node : nodes) total_load += membership_.GetLoad(node.identity.id).GetShare();
-  return mean_load_ = total_load / static_cast<double>(nodes.size());
+const ClusterCapacity& OverloadControl::GetClusterCapacity() const {
+  if (scheduler_.GetNow() >= cluster_capacity_expiry_time_) {
+    cluster_capacity_expiry_time_ = scheduler_.GetNow() + kClusterCapacityLifetime;
+    cluster_capacity_ = MeasureClusterCapacity(membership_);
+  }
+  return cluster_capacity_;
+}
+
+bool OverloadControl::HasClusterRoomFor(ClientPriority priority) const {
+  return !config_.is_enabled ||
+         GetClusterCapacity().mean_load <= GetClusterCapacity().GetAdmissionLimit(priority);
 }
 
 std::optional<OverloadControl::Shortage> OverloadControl::FindShortage(ClientPriority priority) const {
@@ -140,8 +156,9 @@ std::optional<OverloadControl::Shortage> OverloadControl::FindShortage(ClientPri
     if (time_without_queue_ >= kQueueDrainTime) return std::nullopt;
     return Shortage{"packet path", 1, 1};
   }
-  const double cluster_limit = GetAdmissionLimit(priority, membership_.GetLiveNodes());
-  const double limit = cluster_limit + kImbalanceAllowance;
+  const ClusterCapacity& cluster = GetClusterCapacity();
+  const double cluster_limit = cluster.GetAdmissionLimit(priority);
+  const double limit = cluster.GetNodeAdmissionLimit(priority);
   // A join takes what its call has reserved.
   const Loads full_loads = GetLoads();
   const Loads loads = priority == ClientPriority::kJoin ? PredictLoads(client_weight_) : full_loads;
@@ -154,20 +171,34 @@ std::optional<OverloadControl::Shortage> OverloadControl::FindShortage(ClientPri
   if (loads.network > limit) return Shortage{"network", loads.network, limit};
   if (shedder_.GetDepth() > 0) return Shortage{"capacity", 1, limit, true};
   if (loads.encoder > kEncoderLimit) return Shortage{"encoding time", loads.encoder, kEncoderLimit};
-  if (const double mean_load = GetMeanNodeLoad() - reserved_load; mean_load > cluster_limit) {
-    return Shortage{"cluster", mean_load, cluster_limit,
-                    std::max(packet_path_.GetUsage(), GetLinkShare(link_.GetUsage())) <
-                        cluster_limit - kImbalanceAllowance};
+  if (const double mean_load = cluster.mean_load - reserved_load; mean_load > cluster_limit) {
+    return Shortage{
+        "cluster", mean_load, cluster_limit,
+        std::max(packet_path_.GetUsage(), GetLinkShare(link_.GetUsage())) < 2 * cluster_limit - limit};
   }
   return std::nullopt;
+}
+
+// The periods are powers of two, so the clients of a call meet again although their nodes name different
+// ones.
+TimeDelta OverloadControl::SelectRetryPeriod(ClientPriority priority, const Shortage& shortage) {
+  const Timestamp now = scheduler_.GetNow();
+  const TimeDelta cost =
+      FromSeconds(ToSeconds(kRefusalCost) * packet_path_.GetCost(GetMinClientCost()) / kMaxRefusalLoad);
+  refusal_end_time_ = std::min(std::max(refusal_end_time_, now) + cost, now + kCongestedRetryPeriod);
+  if (priority == ClientPriority::kNewCall && network_.GetSheddingLoad() > 0) return kCongestedRetryPeriod;
+  TimeDelta period = shortage.is_predicted ? kPredictedRetryPeriod : kMeasuredRetryPeriod;
+  while (priority == ClientPriority::kNewCall && period < kCongestedRetryPeriod &&
+         period < kRetryPeriodPerBacklog * (refusal_end_time_ - now))
+    period *= 2;
+  return period;
 }
 
 Status OverloadControl::AdmitClient(ClientPriority priority, const CallId& call_id) {
   const std::optional<Shortage> shortage = FindShortage(priority);
   if (!shortage) return kOk;
   counters_.Increment(fmt::format("overload_refused_{}", kClassNames.at(ToInteger(priority))));
-  TimeDelta period = shortage->is_predicted ? kPredictedRetryPeriod : kMeasuredRetryPeriod;
-  if (priority == ClientPriority::kNewCall && network_.GetSheddingLoad() > 0) period = kCongestedRetryPeriod;
+  const TimeDelta period = SelectRetryPeriod(priority, *shortage);
   const TimeDelta phase(ComputeHash(AsBytes(call_id)) % kCongestedRetryPeriod.count());
   const TimeDelta retry_after =
       priority == ClientPriority::kResume
@@ -193,7 +224,7 @@ Registration OverloadControl::AddClient(ClientPriority priority, const CallId& c
     growth_weight_ += call->second.GetGrowthWeight(now);
   }
   client_weight_ += weight;
-  if (priority == ClientPriority::kResume) surge_weight_ += kSurgeFactor * weight;
+  if (priority == ClientPriority::kResume) surge_weight_ += weight;
   return Registration([this, weight] { client_weight_ = std::max(client_weight_ - weight, 0.0); });
 }
 
@@ -271,11 +302,12 @@ void OverloadControl::TakeSample() {
   surge_weight_ *= kSurgeDecay;
   const double shared_core_load =
       shedder_.GetDepth() < kMaxSharedCoreDepth ? shared_cores_.GetSheddingLoad() : 0;
-  // Keyframes fill the cores for half a second. Unless they build a queue, that is no reason to start
+  // Keyframes fill the cores for half a second. Unless they build a long queue, that is no reason to start
   // shedding.
   const bool is_burst = !was_shedding && packet_path_.GetUsage() <= LoadShedder::kMaxLoad;
-  const double packet_path_load =
-      is_burst ? std::min(usage.packet_path_load, LoadShedder::kMaxLoad) : usage.packet_path_load;
+  const double packet_path_load = is_burst || usage.queue_delay < kMaxHarmlessQueueDelay
+                                      ? std::min(usage.packet_path_load, kMaxHarmlessLoad)
+                                      : usage.packet_path_load;
   shedder_.AddSample(
       std::max({packet_path_load, GetLinkShare(bit_rate), network_.GetSheddingLoad(), shared_core_load}),
       surge, usage.queue_delay);
@@ -302,11 +334,12 @@ void OverloadControl::TakeSample() {
   }
   if (was_shedding && !is_shedding) spdlog::info("the node sheds no more video");
   if ((is_shedding || was_shedding) && shedding_observer_) shedding_observer_();
-  membership_.SetLocalLoadPercent(static_cast<int>(std::lround(100 * std::min(GetNodeLoad(), 2.0))));
+  membership_.SetLocalLoadPercent(static_cast<int>(std::lround(100 * std::min(GetNodeLoad(), 2.0))),
+                                  capacity_, static_cast<int>(100 * MeasureCoreCost() / kMinCoreCost));
   const int used_slot_count = membership_.GetLoad(membership_.GetSelf().identity.id).slots_used;
   membership_.SetLocalRefusals(
       encoder_.GetUsage() > kEncoderLimit ||
-          network_.GetLoad() > GetNodeAdmissionLimit(ClientPriority::kNewCall, membership_.GetLiveNodes()),
+          network_.GetLoad() > GetClusterCapacity().GetNodeAdmissionLimit(ClientPriority::kNewCall),
       !HasRoomForRendition(used_slot_count),
       membership_.GetSelf().encoder_slots - CountUsableSlots(used_slot_count));
 }

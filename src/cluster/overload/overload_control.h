@@ -8,20 +8,13 @@
 #include "base/io/timer.h"
 #include "base/result.h"
 #include "cluster/membership/membership.h"
+#include "cluster/overload/cluster_capacity.h"
 #include "cluster/overload/demand_forecast.h"
 #include "cluster/overload/inferred_load.h"
 #include "cluster/overload/link_capacity.h"
 #include "cluster/overload/load_shedder.h"
 
 namespace ronde {
-
-// In ascending order of priority.
-enum class ClientPriority : uint8_t { kNewCall, kJoin, kResume };
-
-// Return the load up to which `nodes` admit `priority`, which is not kResume: their mean, and that of
-// each. With several zones it leaves room for the clients of one zone of three.
-double GetAdmissionLimit(ClientPriority priority, std::span<const NodeRecord> nodes);
-double GetNodeAdmissionLimit(ClientPriority priority, std::span<const NodeRecord> nodes);
 
 // The one owner of a node's overload decisions: whom it admits, how much video it sheds, and which load it
 // publishes for placement. A load is a share of a capacity. See docs/operate/overload.md.
@@ -55,6 +48,8 @@ class OverloadControl {
 
   // Whether a client of `priority` would be admitted now.
   bool HasRoomFor(ClientPriority priority) const { return !FindShortage(priority); }
+  // If not, no other node would admit it either.
+  bool HasClusterRoomFor(ClientPriority priority) const;
   // Counts a refusal, which is kUnavailable with a retry time. The clients of one call are told to retry at
   // the same time, so that it is admitted as a whole.
   Status AdmitClient(ClientPriority priority, const CallId& call_id);
@@ -75,8 +70,8 @@ class OverloadControl {
   Loads GetLoads() const { return PredictLoads(client_weight_ + growth_weight_); }
   // The highest load that a lost zone would raise, and at least 1 while video is shed.
   double GetNodeLoad() const;
-  // Of the schedulable nodes, as they have published it.
-  double GetMeanNodeLoad() const;
+  // From the loads that the nodes have published. It is up to 200 ms old.
+  const ClusterCapacity& GetClusterCapacity() const;
   std::optional<DataRate> GetLinkRate() const { return link_capacity_.GetRate(); }
 
  private:
@@ -98,6 +93,10 @@ class OverloadControl {
 
   Loads PredictLoads(double client_weight) const;
   std::optional<Shortage> FindShortage(ClientPriority priority) const;
+  TimeDelta SelectRetryPeriod(ClientPriority priority, const Shortage& shortage);
+  // The load per weight if one core did all the work, or zero if it is unknown.
+  double MeasureCoreCost() const;
+  double GetMinClientCost() const;
   double GetLinkShare(double bits_per_second) const;
   int CountStartingRenditions() const;
   double EstimateRenditionCost(size_t rendition_count) const;
@@ -128,9 +127,11 @@ class OverloadControl {
   LoadShedder shedder_;
   std::function<void()> shedding_observer_;
   Timestamp sample_time_;
-  // A cache, since the mean takes time in proportion to the cluster's size.
-  mutable double mean_load_ = 0;
-  mutable Timestamp mean_load_expiry_time_;
+  mutable ClusterCapacity cluster_capacity_;
+  mutable Timestamp cluster_capacity_expiry_time_;
+  // When the refusals so far would end if they were paced to their share of the packet path.
+  Timestamp refusal_end_time_;
+  int capacity_ = 0;  // See NodeLoad.
   Timer sample_timer_;
 };
 

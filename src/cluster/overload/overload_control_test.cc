@@ -102,12 +102,15 @@ TEST_F(OverloadControlTest, RefusesJoinsOnCongestedNetworkAndShedsIfThatLasts) {
   EXPECT_TRUE(control_->HasRoomFor(ClientPriority::kNewCall));
 }
 
-TEST_F(OverloadControlTest, FullCoresWithoutQueueCauseSheddingOnlyIfThatLasts) {
+TEST_F(OverloadControlTest, FullCoresWithAShortQueueCauseSheddingOnlyIfThatLasts) {
   Start();
   OfferClients(ClientPriority::kNewCall, 6, 1s);
   world_.RunFor(2s);
-  stall_queue_delay_ = 10ms;
   const auto is_shedding = [this] { return control_->GetSheddingDepth() > 0; };
+  stall_queue_delay_ = 2ms;
+  stalled_sample_count_ = 20;
+  EXPECT_FALSE(world_.RunUntil(is_shedding, 4s));
+  stall_queue_delay_ = 10ms;
   stalled_sample_count_ = 5;
   EXPECT_FALSE(world_.RunUntil(is_shedding, 2s));
   stalled_sample_count_ = 20;
@@ -153,7 +156,7 @@ TEST_F(OverloadControlTest, ShedsWhileEncodersSkipPicturesOnFullCores) {
 TEST_F(OverloadControlTest, AdmitsBurstOnlyUpToReserveAndThenByPriority) {
   Start();
   OfferClients(ClientPriority::kNewCall, 200, 10s);
-  EXPECT_THAT(clients_.size(), testing::AllOf(testing::Ge(370), testing::Le(460)));
+  EXPECT_THAT(clients_.size(), testing::AllOf(testing::Ge(315), testing::Le(385)));
   const Status refusal = control_->AdmitClient(ClientPriority::kNewCall, "call");
   ASSERT_FALSE(refusal);
   EXPECT_EQ(refusal.GetError().code, ErrorCode::kUnavailable);
@@ -161,13 +164,13 @@ TEST_F(OverloadControlTest, AdmitsBurstOnlyUpToReserveAndThenByPriority) {
   EXPECT_TRUE(control_->AdmitClient(ClientPriority::kResume, "call"));
   EXPECT_EQ(control_->GetSheddingDepth(), 0);
 
-  clients_.resize(300);
+  clients_.resize(250);
   world_.RunFor(5s);
   OfferClients(ClientPriority::kNewCall, 1, 20s);
   const size_t new_call_count = clients_.size();
   OfferClients(ClientPriority::kJoin, 1, 10s);
-  EXPECT_NEAR(new_call_count, 408, 15);
-  EXPECT_NEAR(clients_.size(), 432, 15);
+  EXPECT_NEAR(new_call_count, 346, 15);
+  EXPECT_NEAR(clients_.size(), 360, 15);
 }
 
 TEST_F(OverloadControlTest, ReservesRoomForNewCallsToFillAndAlignsRetriesOfOneCall) {
@@ -175,7 +178,7 @@ TEST_F(OverloadControlTest, ReservesRoomForNewCallsToFillAndAlignsRetriesOfOneCa
   int call_count = 0;
   for (; call_count < 1000 && control_->AdmitClient(ClientPriority::kNewCall, "new"); ++call_count)
     clients_.push_back(control_->AddClient(ClientPriority::kNewCall, std::to_string(call_count), 1));
-  EXPECT_NEAR(call_count, 72, 10);
+  EXPECT_NEAR(call_count, 60, 10);
   EXPECT_TRUE(control_->AdmitClient(ClientPriority::kJoin, "0"));
 
   const auto get_retry_time = [this](const CallId& call_id) {
@@ -187,6 +190,66 @@ TEST_F(OverloadControlTest, ReservesRoomForNewCallsToFillAndAlignsRetriesOfOneCa
   EXPECT_NE(get_retry_time("other"), retry_time);
   world_.RunFor(10s);
   EXPECT_TRUE(control_->AdmitClient(ClientPriority::kNewCall, "refused"));
+}
+
+TEST_F(OverloadControlTest, ReservesTheCapacityOfTheLargestZone) {
+  Start();
+  simulation::FakeMembership& membership = *cluster_->GetNode(0).membership;
+  const auto get_limit = [&] {
+    world_.RunFor(1s);
+    return MeasureClusterCapacity(membership).GetAdmissionLimit(ClientPriority::kJoin);
+  };
+  EXPECT_DOUBLE_EQ(get_limit(), 0.9 * 2 / 3);
+  cluster_->AddNode("zone-3", 24);
+  EXPECT_DOUBLE_EQ(get_limit(), 0.9 * 3 / 4);
+  cluster_->AddNode("zone-3", 24);
+  EXPECT_DOUBLE_EQ(get_limit(), 0.9 * 3 / 5);
+  membership.SetLoad(NodeId{1}, {.load_percent = 50, .capacity = 4 * membership.GetLoad(NodeId{0}).capacity});
+  EXPECT_DOUBLE_EQ(get_limit(), 0.9 * 4 / 8);
+  EXPECT_DOUBLE_EQ(MeasureClusterCapacity(membership).mean_load, 0.25);
+}
+
+TEST_F(OverloadControlTest, KeepsItsLimitWhileOneZoneOfThreeIsDown) {
+  Start(2);
+  EXPECT_DOUBLE_EQ(control_->GetClusterCapacity().GetAdmissionLimit(ClientPriority::kJoin), 0.9 * 2 / 3);
+}
+
+TEST_F(OverloadControlTest, EmptyNodeAdmitsABurstAtTheCostThatOthersHaveMeasured) {
+  Start();
+  cluster_->GetNode(0).membership->SetLoad(NodeId{1}, {.load_percent = 10, .client_cost_percent = 1000});
+  world_.RunFor(1s);
+  int call_count = 0;
+  for (; call_count < 1000 && control_->AdmitClient(ClientPriority::kNewCall, "new"); ++call_count)
+    clients_.push_back(control_->AddClient(ClientPriority::kNewCall, std::to_string(call_count), 1));
+  EXPECT_NEAR(call_count, 6, 1);
+}
+
+TEST_F(OverloadControlTest, SpreadsRetriesWhileRefusalsTakeTooMuchTime) {
+  Start();
+  OfferClients(ClientPriority::kResume, 40, 1s);
+  world_.RunFor(5s);
+  const auto measure_max_retry_delay = [&](int refusals_per_interval) {
+    TimeDelta max_delay{};
+    for (int index = 0; index < 100 * refusals_per_interval; ++index) {
+      const Status status = control_->AdmitClient(ClientPriority::kNewCall, std::to_string(index));
+      max_delay = std::max(max_delay, status.GetError().retry_after);
+      if (index % refusals_per_interval == 0) world_.RunFor(100ms);
+    }
+    return max_delay;
+  };
+  EXPECT_LE(measure_max_retry_delay(5), 9s);
+  EXPECT_GT(measure_max_retry_delay(30), 30s);
+}
+
+TEST_F(OverloadControlTest, RestoresAllVideoOnASurvivorThatStaysNearlyFull) {
+  Start();
+  OfferClients(ClientPriority::kResume, 57, 1s);
+  stalled_sample_count_ = 10;
+  world_.RunFor(1s);
+  ASSERT_GT(control_->GetSheddingDepth(), 2);
+  world_.RunFor(3s);
+  EXPECT_EQ(control_->GetSheddingDepth(), 0);
+  EXPECT_NEAR(control_->GetLoads().packet_path, 0.95, 0.01);
 }
 
 TEST_F(OverloadControlTest, KeepsNoReserveInSingleZone) {
@@ -206,10 +269,10 @@ TEST_F(OverloadControlTest, EmptyNodeRefusesNewCallsWhileOthersCarryItsShare) {
 
 TEST_F(OverloadControlTest, StallCausesNoRefusalAndNoShedding) {
   Start();
-  OfferClients(ClientPriority::kNewCall, 3, 10s);
+  OfferClients(ClientPriority::kNewCall, 3, 8s);
   stalled_sample_count_ = 3;
   OfferClients(ClientPriority::kNewCall, 1, 3s);
-  EXPECT_EQ(clients_.size(), 330);
+  EXPECT_EQ(clients_.size(), 270);
   EXPECT_EQ(cluster_->GetNode(0).counters.GetCounter("overload_shedding_episodes"), 0);
 }
 
@@ -238,7 +301,7 @@ TEST_F(OverloadControlTest, LearnsLinkRateAndShedsOnlyWhatExceedsIt) {
   link_rate_ = DataRate::FromKbps(160'000);  // For 100 clients.
   Start();
   OfferClients(ClientPriority::kNewCall, 1, 20s);
-  EXPECT_NEAR(clients_.size(), 70, 6);
+  EXPECT_NEAR(clients_.size(), 60, 6);
   EXPECT_NEAR(control_->GetLinkRate()->GetKbps(), 160'000, 8'000);
 
   OfferClients(ClientPriority::kResume, 10, 900ms);

@@ -1,0 +1,53 @@
+# A reserve that survives a zone's loss
+
+## Problem
+
+Three nodes of one core in three zones were offered 320 meetings of six, more than they admit, and then lost a zone. On real processes only 32 to 42% of the admitted
+seconds were served. The simulator gave 54%, and half of the viewers were still shed 17 s after the fault. There were three causes:
+
+1. The limit of 72% leaves two survivors at 108%.
+2. Video returned only below a load of 88%, so a survivor between 88 and 96% kept its viewers shed for ever, although it could carry them.
+3. Refused clients retried every 2 s whatever that cost, and a node without clients admitted a burst at an assumed cost.
+
+## Decisions
+
+| Question | Options | Choice |
+|---|---|---|
+| The limit | A constant for three zones; from the zones | 90% of the capacity outside the largest zone |
+| A node's capacity | Its clients over its measured load; its cores and configured link | The latter. The largest of several noisy sums is too large, and would waste capacity. |
+| Two live zones | Reserve for another loss, 45%; keep 60% | 60%. Two zones cannot both keep etcd's majority, and a half-idle cluster would refuse calls during an outage. |
+| Standbys of a call | By hash; the owner tries up to eight hashes | The latter. It needs no message, and each name still ranks the other nodes by rendezvous hash. |
+| When full cores shed | Above 96%; only with a queue of 5 ms too | With the queue. Real survivors ran at 94 to 99% with a queue of 1 to 3 ms, and shed and restored every few seconds. |
+
+## Simulated, with each change left out
+
+Two seeds of that workload, with 546 of 1,920 clients admitted. The figures are the admitted served share of the seconds that start 2, 3, 4 and 5 s after the fault.
+
+| Variant | 2 s | 3 s | 4 s | 5 s |
+|---|---|---|---|---|
+| Before, 636 admitted | 0.10 | 0.30 | 0.37 | 0.45 |
+| All changes | 1, 1 | 1, 1 | 1, 1 | 1, 1 |
+| A resume counts 2.2 times, as before | 0.997, 0.998 | 1, 1 | 1, 1 | 1, 1 |
+| That, with standbys by hash | 0.984, 0.994 | 1, 1 | 1, 1 | 1, 1 |
+| That, with video returning below 88% | 0.84, 0.85 | 0.97, 0.998 | 0.98, 1 | 1, 1 |
+
+With survivors at 92% and 5 points of imbalance per node, one survivor reached 96% and shed 2 to 3% of the seconds again, so they are 90% and 4 points.
+Even standbys gained little in these two seeds; a hash gives one of two survivors 4 more of 32 calls on average.
+
+## Real processes
+
+Sixteen cores of an AMD EPYC virtual machine per run, one run per row, before clients had standby transports and before the rule about the queue.
+
+| Survivors' load | A resume counts | Admitted | `resume_ms.p99` | Lowest served share from 6 s on |
+|---|---|---|---|---|
+| 90% | 2.2 times | 1,011 | 3,340 | 0.80 |
+| 90% | Once | 990 | 2,832 | 0.95 |
+| 96% | 2.2 times | 1,163 | 3,080 | 0.53 |
+| 96% | Once | 1,131 | 3,285 | 1 |
+| 96% | Not at all | 1,177 | 3,430 | 0.74 |
+| 102% | 2.2 times | 1,292 | 2,501 | 0.78 |
+
+**A wrong guess.** The load is concave in `overload_signals.md`, so I expected real survivors to stay well below 90%. They were at 77 to 98%: the load rose in proportion to the clients.
+
+**The reserve does not shorten the resumes.** In every traced run the survivors' input waited for up to 180 to 390 ms during 1 to 2 s, whatever the limit, and all video was shed. About 160 resumes
+with their handshakes share one core with the packets. Shedding ahead of them did not help, so a resume now counts as any other client.
