@@ -12,6 +12,7 @@ const binaryDirectory = `${root}/build/release/bin`;
 const mediasoupDirectory = `${root}/build/mediasoup`;
 // A run that delivers less has overloaded the server or the clients, and its cost per packet means nothing.
 const MIN_DELIVERED_SHARE = 0.999;
+const MIN_COMPOSITE_FRAME_RATE = 29.5;
 const THREAD_COUNTS = [1, 2, 4, 8];
 
 const { values: options } = parseArgs({
@@ -23,6 +24,8 @@ const { values: options } = parseArgs({
     cpus: { type: "string" },
     scaling: { type: "boolean", default: false },
     capacity: { type: "string" },
+    pipeline: { type: "string", multiple: true },
+    rooms: { type: "string", default: "4" },
     "max-delay-ms": { type: "string", default: "10" },
   },
 });
@@ -50,7 +53,7 @@ async function startRonde(cpus, threadCount, directory) {
   // One thread is the main thread alone. With more, these are the defaults of a node with that many cores.
   const mediaThreads = threadCount > 1 ? threadCount - Number(threadCount >= 5) : 0;
   const command = ["up", "--nodes=1", `--media-threads=${mediaThreads}`, `--data-directory=${directory}`];
-  if (options.capacity) command.push("--no-overload-control");
+  if (options.capacity || options.pipeline) command.push("--no-overload-control");
   const { child, line } = await startProcess(cpus, [`${binaryDirectory}/ronde`, ...command], /http:/);
   const processId = execFileSync("pgrep", ["--parent", child.pid, "--full", "node-0.toml"], {
     encoding: "utf8",
@@ -168,6 +171,52 @@ async function compareCapacities(scenario) {
   return capacities;
 }
 
+// All processes of a server count, also its control hosts, and share the cores with the clients.
+async function measurePipeline(name) {
+  const directory = fs.mkdtempSync(path.join(os.tmpdir(), "ronde-peers-"));
+  const server = await starters[name](listCpus(), 1, directory);
+  try {
+    const command = [
+      `${binaryDirectory}/peer_load`,
+      `--port=${server.port}`,
+      `--process-id=${server.child.pid}`,
+      "--scenario=pipeline",
+      `--size=${options.rooms}`,
+      `--duration-s=${options["duration-s"]}`,
+      "--threads=2",
+      ...options.pipeline.map((clip) => `--clip=${clip}`),
+      ...(server.keyFile ? [`--key-file=${server.keyFile}`] : []),
+    ];
+    const run = JSON.parse(
+      execFileSync("taskset", ["-c", listCpus().join(), ...command], { timeout: 600_000 }),
+    );
+    console.log(
+      `pipeline ${name.padEnd(9)} ${run.participants_per_core.toFixed(1)} participants per core,`,
+      `${run.cores.toFixed(2)} cores, delivered ${run.delivered_share.toFixed(4)},`,
+      `composites ${run.composite_frame_rate.toFixed(1)} frames/s at ${Math.round(run.composite_kbps)} kbps`,
+    );
+    return run;
+  } finally {
+    server.child.kill();
+    await once(server.child, "exit");
+    fs.rmSync(directory, { recursive: true });
+  }
+}
+
+async function comparePipelines() {
+  const result = { is_valid: true, ronde: [], mediasoup: [] };
+  for (let round = 0; round < Number(options.runs); round++) {
+    for (const name of ["ronde", "mediasoup"]) {
+      const run = await measurePipeline(name);
+      result[name].push(roundFigure(run.participants_per_core));
+      result.is_valid &&=
+        run.delivered_share >= MIN_DELIVERED_SHARE && run.composite_frame_rate >= MIN_COMPOSITE_FRAME_RATE;
+    }
+  }
+  const getMedian = (values) => [...values].sort((first, second) => first - second)[(values.length - 1) >> 1];
+  return { ...result, pipeline_ratio: roundFigure(getMedian(result.ronde) / getMedian(result.mediasoup)) };
+}
+
 async function comparePacketCosts() {
   const result = { is_valid: true };
   for (const scenario of Object.keys(sizes)) {
@@ -193,6 +242,9 @@ async function comparePacketCosts() {
   return result;
 }
 
-console.log(
-  JSON.stringify(await (options.capacity ? compareCapacities(options.capacity) : comparePacketCosts())),
-);
+function runComparison() {
+  if (options.pipeline) return comparePipelines();
+  return options.capacity ? compareCapacities(options.capacity) : comparePacketCosts();
+}
+
+console.log(JSON.stringify(await runComparison()));

@@ -69,7 +69,7 @@ std::vector<OfferedTrack> ListTracks(const LoadMember& member) {
   if (member.camera) tracks.push_back({MediaKind::kVideo, TrackDirection::kSend, {Codec::kVp8}});
   if (member.has_microphone) tracks.push_back({MediaKind::kAudio, TrackDirection::kSend, {Codec::kOpus}});
   tracks.insert(tracks.end(), member.video_slot_count,
-                {MediaKind::kVideo, TrackDirection::kReceive, {Codec::kVp8}});
+                {MediaKind::kVideo, TrackDirection::kReceive, {member.is_room ? Codec::kH264 : Codec::kVp8}});
   tracks.insert(tracks.end(), member.audio_slot_count,
                 {MediaKind::kAudio, TrackDirection::kReceive, {Codec::kOpus}});
   return tracks;
@@ -94,6 +94,7 @@ LoadClient::LoadClient(const Environment& environment, const SocketAddress& serv
       video_timer_(environment.scheduler, [this] { SendVideoFrame(); }),
       audio_timer_(environment.scheduler, [this] { SendAudioPacket(); }) {
   if (member_.camera) video_.emplace(Codec::kVp8, *member_.camera, member_.seed);
+  if (member_.footage != nullptr) footage_.emplace(Codec::kVp8, *member_.camera, *member_.footage);
   start_timer_.StartAfter(TimeDelta(environment.scheduler.GenerateRandom() % kMaxStartDelay.count()));
   environment.network.ConnectWebSocket(
       server, "/v1/signal", kConnectTimeout,
@@ -105,6 +106,7 @@ void LoadClient::SendJoin(std::unique_ptr<WebSocket> web_socket) {
   JoinMessage join{.token = member_.token,
                    .sdp = offer_.GetSdp(),
                    .other_fields = {{"call_id", member_.call_id}, {"call_size", member_.call_size}}};
+  if (member_.is_room) join.layout = "composite";
   if (member_.camera) join.sources.push_back({SourceKind::kCamera, 0, {*member_.camera}});
   if (member_.has_microphone) join.sources.push_back({SourceKind::kMicrophone, member_.camera ? 1 : 0});
   signalling_.emplace(
@@ -132,8 +134,10 @@ void LoadClient::SendVideoFrame() {
   const Timestamp now = ReadMonotonicClock();
   const FrameStamp stamp{.source = {ParticipantId{1}, SourceKind::kCamera},
                          .capture_time = now.time_since_epoch()};
-  SendFrame(0, video_->GenerateFrame(stamp, std::exchange(needs_keyframe_, false)), now,
-            ConvertToRtpTicks(stamp.capture_time, GetRtpClockRate(Codec::kVp8)));
+  const bool is_keyframe = std::exchange(needs_keyframe_, false);
+  SendFrame(
+      0, footage_ ? footage_->GenerateFrame(stamp, is_keyframe) : video_->GenerateFrame(stamp, is_keyframe),
+      now, ConvertToRtpTicks(stamp.capture_time, GetRtpClockRate(Codec::kVp8)));
 }
 
 void LoadClient::SendAudioPacket() {
@@ -147,14 +151,21 @@ void LoadClient::SendAudioPacket() {
 }
 
 void LoadClient::SendFrame(int track_index, Frame frame, Timestamp send_time, uint32_t rtp_timestamp) {
+  const int receiver_count = member_.call_size - (member_.has_room && frame.codec != Codec::kOpus ? 2 : 1);
   if (environment_.schedule.IsMeasured(send_time))
-    environment_.totals.expected_packet_count += CountPackets(frame) * (member_.call_size - 1);
+    environment_.totals.expected_packet_count += CountPackets(frame) * receiver_count;
   connection_->SendFrame(track_index, 0, std::make_shared<const Frame>(std::move(frame)), rtp_timestamp);
 }
 
 void LoadClient::CountFrame(const ReceivedFrame& received) {
   const Frame& frame = *received.frame;
   const bool is_audio = frame.codec == Codec::kOpus;
+  if (member_.is_room && !is_audio) {
+    if (!environment_.schedule.IsMeasured(received.arrival_time)) return;
+    ++environment_.totals.composite_frame_count;
+    environment_.totals.composite_byte_count += frame.payload.size();
+    return;
+  }
   if (is_audio && frame.payload.size() != kAudioPayloadSize) return;
   const Timestamp send_time(is_audio ? TimeDelta(LoadBigEndian<uint64_t>(&frame.payload[1]))
                                      : TakeValue(ReadFrameStamp(frame.codec, frame.payload)).capture_time);

@@ -7,6 +7,7 @@
 #include "base/io/timer.h"
 #include "media/stamp/synthetic_video_stream.h"
 #include "rtc/webrtc/client_offer.h"
+#include "tools/loadgen/footage.h"
 #include "tools/signalling_client/signalling_connection.h"
 
 namespace ronde::tools {
@@ -21,6 +22,10 @@ struct LoadMember {
   bool has_microphone = false;
   int video_slot_count = 0;
   int audio_slot_count = 0;
+  const EncodedClip* footage = nullptr;  // Replaces the camera's synthetic frames.
+  // A room receives one H.264 composite instead of the cameras. A call has at most one.
+  bool is_room = false;
+  bool has_room = false;
 };
 
 // Shared by all client threads. Media counts if it was sent between `start_time` and `end_time`.
@@ -39,6 +44,8 @@ struct LoadSchedule {
 struct LoadTotals {
   uint64_t expected_packet_count = 0;
   uint64_t received_packet_count = 0;
+  uint64_t composite_frame_count = 0;
+  uint64_t composite_byte_count = 0;
   std::vector<TimeDelta> frame_delays;
 };
 
@@ -74,6 +81,7 @@ class LoadClient {
   std::unique_ptr<DatagramSocket> socket_;
   std::unique_ptr<PeerConnection> connection_;
   std::optional<SyntheticVideoStream> video_;
+  std::optional<FootageStream> footage_;
   bool needs_keyframe_ = false;
   TimeDelta audio_time_{};
   Timer start_timer_;

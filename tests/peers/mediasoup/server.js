@@ -1,9 +1,11 @@
 // Usage: node server.js DOWNLOAD_DIRECTORY
 // Serves the clients of peer_load with one mediasoup worker, and prints the port and the worker's process ID.
-import { createSocket } from "node:dgram";
 import { once } from "node:events";
 import { createRequire } from "node:module";
 import path from "node:path";
+
+import { startComposite } from "./composite.js";
+import { findFreePort, IP } from "./ports.js";
 
 const directory = path.resolve(process.argv[2]);
 const loadPackage = createRequire(`${directory}/`);
@@ -11,18 +13,14 @@ const mediasoup = loadPackage("mediasoup");
 const sdpTransform = loadPackage("sdp-transform");
 const { WebSocketServer } = loadPackage("ws");
 
-const IP = "127.0.0.1";
 const SOCKET_BUFFER_SIZE = 32 << 20;
 // The header extensions that Ronde negotiates for these streams.
 const EXTENSION_PATTERN = /sdes:mid|transport-wide-cc|ssrc-audio-level/;
-
-async function findFreePort() {
-  const socket = createSocket("udp4").bind(0, IP);
-  await once(socket, "listening");
-  const { port } = socket.address();
-  await once(socket.close(), "close");
-  return port;
-}
+const H264_CODEC = {
+  mimeType: "video/H264",
+  clockRate: 90000,
+  parameters: { "packetization-mode": 1, "profile-level-id": "42e01f" },
+};
 
 const worker = await mediasoup.createWorker({ workerBin: `${directory}/worker/mediasoup-worker` });
 const webRtcServer = await worker.createWebRtcServer({
@@ -38,10 +36,12 @@ const webRtcServer = await worker.createWebRtcServer({
 });
 
 // The client adopts the payload types and extension IDs of the answer, so both directions use the router's.
-function getCapabilities(router, kind) {
+function getCapabilities(router, { type: kind, rtp }) {
   const { codecs, headerExtensions } = router.rtpCapabilities;
+  const mimeType = `${kind}/${rtp[0].codec}`;
+  const payloadType = codecs.find((codec) => codec.mimeType === mimeType).preferredPayloadType;
   return {
-    codecs: codecs.filter((codec) => codec.kind === kind),
+    codecs: codecs.filter((codec) => codec.mimeType === mimeType || codec.parameters.apt === payloadType),
     headerExtensions: headerExtensions.filter(
       (entry) => entry.kind === kind && EXTENSION_PATTERN.test(entry.uri),
     ),
@@ -56,7 +56,7 @@ async function publishSources(router, member) {
   });
   member.producers = [];
   for (const section of member.offer.media.filter(({ direction }) => direction === "sendonly")) {
-    const { codecs, headerExtensions } = getCapabilities(router, section.type);
+    const { codecs, headerExtensions } = getCapabilities(router, section);
     const [ssrc, rtxSsrc] = section.ssrcs.map(({ id }) => id);
     const rtpParameters = {
       mid: String(section.mid),
@@ -68,8 +68,9 @@ async function publishSources(router, member) {
   }
 }
 
-function formatSection(router, { type, mid, direction }, encoding) {
-  const { codecs, headerExtensions } = getCapabilities(router, type);
+function formatSection(router, section, encoding) {
+  const { type, mid, direction } = section;
+  const { codecs, headerExtensions } = getCapabilities(router, section);
   const lines = [
     `m=${type} 9 UDP/TLS/RTP/SAVPF ${codecs.map((codec) => codec.preferredPayloadType).join(" ")}`,
     `c=IN IP4 ${IP}`,
@@ -90,6 +91,7 @@ function formatSection(router, { type, mid, direction }, encoding) {
   } of codecs) {
     lines.push(`a=rtpmap:${id} ${mimeType.split("/")[1]}/${clockRate}${channels ? `/${channels}` : ""}`);
     if (parameters.apt) lines.push(`a=fmtp:${id} apt=${parameters.apt}`);
+    if (mimeType === "video/H264") lines.push(`a=fmtp:${id} packetization-mode=1;profile-level-id=42e01f`);
     lines.push(...rtcpFeedback.map((entry) => `a=rtcp-fb:${id} ${entry.type} ${entry.parameter}`.trim()));
   }
   if (encoding.rtx) lines.push(`a=ssrc-group:FID ${encoding.ssrc} ${encoding.rtx.ssrc}`);
@@ -112,6 +114,10 @@ async function subscribeAndAnswer(router, member, members) {
     "a=setup:passive",
   ];
   const producers = members.filter((other) => other !== member).flatMap((other) => other.producers);
+  if (member.isRoom) {
+    const cameras = producers.filter(({ kind }) => kind === "video");
+    producers.unshift(await startComposite(router, cameras, H264_CODEC));
+  }
   for (const section of member.offer.media) {
     const index = producers.findIndex(
       ({ kind }) => kind === section.type && section.direction === "recvonly",
@@ -121,7 +127,7 @@ async function subscribeAndAnswer(router, member, members) {
         ? undefined
         : await member.transport.consume({
             producerId: producers.splice(index, 1)[0].id,
-            rtpCapabilities: getCapabilities(router, section.type),
+            rtpCapabilities: getCapabilities(router, section),
             mid: String(section.mid),
           });
     lines.push(
@@ -140,6 +146,7 @@ async function startCall(members) {
     mediaCodecs: [
       { kind: "audio", mimeType: "audio/opus", clockRate: 48000, channels: 2 },
       { kind: "video", mimeType: "video/VP8", clockRate: 90000 },
+      { kind: "video", ...H264_CODEC },
     ],
   });
   for (const member of members) await publishSources(router, member);
@@ -151,7 +158,10 @@ const server = new WebSocketServer({ host: IP, port: 0 });
 server.on("connection", (webSocket) =>
   webSocket.once("message", async (text) => {
     const join = JSON.parse(text);
-    const members = [...(calls.get(join.call_id) ?? []), { webSocket, offer: sdpTransform.parse(join.sdp) }];
+    const members = [
+      ...(calls.get(join.call_id) ?? []),
+      { webSocket, offer: sdpTransform.parse(join.sdp), isRoom: join.view?.layout === "composite" },
+    ];
     calls.set(join.call_id, members);
     if (members.length === join.call_size) await startCall(members);
   }),
