@@ -30,9 +30,14 @@ function writeCameraFile(path, color) {
 
 // Runs in the page before its scripts.
 function exposePeerConnection() {
+  const connections = [];
+  // A standby is younger than the connection that carries the media.
+  Object.defineProperty(window, "peerConnection", {
+    get: () => connections.find(({ signalingState }) => signalingState !== "closed") ?? connections.at(-1),
+  });
   window.RTCPeerConnection = class extends RTCPeerConnection {
     setConfiguration(configuration) {
-      window.peerConnection = this;
+      connections.push(this);
       return super.setConfiguration(configuration);
     }
   };

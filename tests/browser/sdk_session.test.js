@@ -236,7 +236,7 @@ test("the SDK's session", async (context) => {
     });
     assert.deepEqual(await client.listEvents("reconnecting"), []);
     await client.evaluate(() => node.socket.deliver({ type: "reconnect", handover_url: "ws://other" }));
-    await waitUntilPasses(async () => assert.ok(await client.evaluate(() => node.joins[1]?.resume.handover)));
+    await waitUntilPasses(async () => assert.ok(await client.evaluate(() => node.joins[1]?.resume.standby)));
   });
 });
 

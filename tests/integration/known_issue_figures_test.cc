@@ -76,7 +76,7 @@ bool KeepsFigureInDrainsOfPhones(std::string_view pointer, double expected_value
 }
 
 TEST(KnownIssueFigureTest, DrainStartsNoTranscodeForPhones) {
-  ExpectKnownIssue("5.9", KeepsFigureInDrainsOfPhones("/encoder/slots_peak", 0));
+  EXPECT_TRUE(KeepsFigureInDrainsOfPhones("/encoder/slots_peak", 0));
 }
 
 TEST(KnownIssueFigureTest, DrainLosesNoSpeechOfPhones) {
@@ -94,8 +94,12 @@ TEST(KnownIssueFigureTest, SenderThatMovesGetsAtMostTwoKeyframeRequestsPerSecond
                          "/keyframe_requests/max_per_sender_per_s");
   };
   ASSERT_LE(measure_request_rate(""), 2);
-  ExpectKnownIssue("5.22", measure_request_rate(
-                               R"({ at_s = 5, action = "drain_node", target = "most_participants" })") <= 2);
+  for (const std::string_view action : {"drain_node", "kill_node", "pause_node"}) {
+    EXPECT_LE(measure_request_rate(
+                  fmt::format(R"({{ at_s = 5, action = "{}", target = "most_participants" }})", action)),
+              2)
+        << action;
+  }
 }
 
 }  // namespace

@@ -126,7 +126,7 @@ TEST_F(OverloadTest, LargeCallsStayServedWhileANodeIsDown) {
 TEST_F(OverloadTest, CallThatResumesHaveSplitGathersAgain) {
   int split_count = 0;
   for (; seed_ <= 8 && split_count == 0; ++seed_) {
-    for (const double pause_s : {0.56, 0.58, 0.6, 0.62, 0.64}) {
+    for (const double pause_s : {0.11, 0.12, 0.13, 0.14, 0.15}) {
       workload_.clear();
       AddCalls("meetings", 3, 0, 1, 6);
       // Gathering waits while the node that it would empty has the speaker.

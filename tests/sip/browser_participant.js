@@ -6,10 +6,16 @@ import { findColors, findTones, TONES_HZ } from "./media_analysis.js";
 // Runs in the page before its scripts. Firefox runs no AudioContext without a sound device, so it uses its own
 // fake microphone.
 function installTestDevices(color, frequency, hasFakeMicrophone) {
+  const connections = new Set();
+  // A standby is younger than the connection that carries the media.
+  Object.defineProperty(window, "peerConnection", {
+    get: () =>
+      [...connections].find(({ signalingState }) => signalingState !== "closed") ?? [...connections].at(-1),
+  });
   window.RTCPeerConnection = class extends RTCPeerConnection {
     constructor(configuration) {
       super(configuration);
-      this.addEventListener("track", () => (window.peerConnection = this));
+      this.addEventListener("track", () => connections.add(this));
     }
   };
   const getUserMedia = navigator.mediaDevices.getUserMedia.bind(navigator.mediaDevices);

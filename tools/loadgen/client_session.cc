@@ -24,13 +24,15 @@ ClientSession::ClientSession(Client client, std::unique_ptr<EmulatedWebSocket> w
     : client_(client),
       callbacks_(std::move(callbacks)),
       connection_index_(static_cast<uint16_t>(client.history.connections.size() - 1)),
+      layout_(join.layout),
       offer_(client.environment.scheduler, client.environment.dtls_context, client.media.GetTracks()),
-      handover_timer_(client.environment.scheduler, [this] { CheckHandover(); }),
+      switch_order_timer_(client.environment.scheduler,
+                          [this] { std::function(callbacks_.on_switch_due)(is_handover_ordered_); }),
       liveness_timer_(client.environment.scheduler, [this] { CheckLiveness(); }),
       probe_timer_(client.environment.scheduler, [this] { ProbeStandby(); }),
       failure_timer_(client.environment.scheduler,
                      [this] { std::function(callbacks_.on_failed)(SessionFailure(*failure_)); }) {
-  if (join.is_handover) handover_.emplace();
+  if (join.is_standby) standby_record_.emplace();
   join.sdp = offer_.GetSdp();
   join.sources = client_.media.GetSourceDeclarations();
   RecordJoinMessage(join, client.environment.clock.GetNow(), GetRecord());
@@ -41,8 +43,10 @@ ClientSession::ClientSession(Client client, std::unique_ptr<EmulatedWebSocket> w
 ClientSession::~ClientSession() { CloseMedia(); }
 
 void ClientSession::CloseMedia() {
-  if (connection_ && !handover_) client_.media.StopSending();
+  if (connection_ && !IsStandby() && !handover_) client_.media.StopSending();
   handover_timer_.Stop();
+  switch_trigger_.reset();
+  switch_order_timer_.Stop();
   connection_.reset();
   socket_.reset();
   if (!GetRecord().end_time) GetRecord().end_time = client_.environment.clock.GetNow();
@@ -63,8 +67,76 @@ void ClientSession::SendPositions() { signalling_->SendPositions(client_.positio
 
 void ClientSession::HandleConnected() {
   GetRecord().connected_time = client_.environment.clock.GetNow();
-  if (handover_) return handover_timer_.StartPeriodic(kHandoverPollInterval);
+  if (!IsStandby()) return client_.media.StartSending(*connection_, GetRecord().participant_id);
+  if (!failure_) callbacks_.on_standby_connected();
+}
+
+// The SDK takes the smallest of its pings' round trips.
+TimeDelta ClientSession::GetRoundTrip() const {
+  return client_.link.uplink.GetConditions().delay + client_.link.downlink.GetConditions().delay;
+}
+
+void ClientSession::SetStandby(ClientSession* standby) {
+  switch_trigger_.reset();
+  if (standby == nullptr || !connection_ || !client_.history.has_media) return;
+  switch_trigger_.emplace(
+      client_.environment.scheduler,
+      SwitchTrigger::Callbacks{
+          .ping_node = [this] { SendPing(); },
+          .ping_standby = [standby] { standby->SendPing(); },
+          .has_video =
+              [this] { return !is_node_overloaded_ && (client_.media.HasVideoSource() || has_slots_); },
+          .get_round_trip = [this] { return GetRoundTrip(); },
+          .get_last_packet_time = [this] { return connection_->GetLastReceiveTime(); },
+          .on_switch =
+              [this] {
+                if (!is_node_overloaded_) std::function(callbacks_.on_switch_due)(false);
+              }});
+}
+
+void ClientSession::SendSwitch(const SwitchMessage& message) {
+  ConnectionRecord record = *std::exchange(standby_record_, std::nullopt);
+  record.attempt_time = client_.environment.clock.GetNow();
+  record.join_send_time = record.connected_time = record.attempt_time;
+  connection_index_ = static_cast<uint16_t>(client_.history.connections.size());
+  client_.history.connections.push_back(std::move(record));
+  client_.video_handover.reset();
+  signalling_->SendMessage(FormatSwitchMessage(message));
+  last_pong_time_ = client_.environment.scheduler.GetNow();
+  if (!failure_) CheckLiveness();
+}
+
+void ClientSession::CloseForSuccessor() {
+  if (GetRecord().end_reason.empty()) GetRecord().end_reason = "switched";
+  // These packets have left the client.
+  if (socket_) socket_->FlushUplink();
+  CloseMedia();
+}
+
+void ClientSession::SwitchFrom(std::unique_ptr<ClientSession> previous, std::string resume_token) {
+  previous->CloseForSuccessor();
+  const TimeDelta silence =
+      std::min<TimeDelta>(client_.environment.scheduler.GetNow() - previous->last_frame_time_, 1min);
+  // The last frame left the previous node half a round trip before it arrived, and the message takes the
+  // rest.
+  SendSwitch({std::move(resume_token), client_.positions.GetPositions(), layout_, silence + GetRoundTrip(),
+              previous->switch_state_});
+  GetRecord().joined_time = client_.environment.clock.GetNow();
+  client_.positions.ResetTimings();
+  client_.media.PauseUpperLayers();
   client_.media.StartSending(*connection_, GetRecord().participant_id);
+}
+
+void ClientSession::StartHandover(const ClientSession& current, std::string resume_token) {
+  handover_.emplace();
+  SendSwitch({std::move(resume_token),
+              client_.positions.GetPositions(),
+              layout_,
+              {},
+              current.switch_state_,
+              /*is_handover=*/true});
+  client_.video_handover.emplace(client_.history, connection_index_);
+  handover_timer_.StartPeriodic(kHandoverPollInterval);
 }
 
 void ClientSession::CheckHandover() {
@@ -75,17 +147,14 @@ void ClientSession::CheckHandover() {
   };
   const bool is_ready = !client_.history.has_media || messages.empty() ||
                         std::ranges::none_of(messages.back().slots, is_waiting);
-  if (!failure_ &&
+  // The first message shows that the node has accepted the switch.
+  if (!failure_ && GetRecord().admitted_time &&
       (is_ready || client_.environment.clock.GetNow() - *GetRecord().connected_time >= kMaxHandoverDuration))
     callbacks_.on_joined();
 }
 
-void ClientSession::FlushUplink() {
-  if (socket_) socket_->FlushUplink();
-}
-
-void ClientSession::CommitHandover() {
-  if (!handover_) return;
+void ClientSession::CommitHandover(std::unique_ptr<ClientSession> previous) {
+  previous->CloseForSuccessor();
   handover_timer_.Stop();
   PendingHandover handover = *std::exchange(handover_, std::nullopt);
   GetRecord().joined_time = client_.environment.clock.GetNow();
@@ -99,7 +168,7 @@ void ClientSession::CommitHandover() {
     const RunTime time = client_.environment.clock.ToRunTime(packet.arrival_time);
     RecordReceivedFrame(packet, {time, time, connection_index_}, client_.history);
   }
-  signalling_->SendCommit();
+  signalling_->SendMessage(FormatCommitMessage(previous->switch_state_));
   client_.media.StartSending(*connection_, GetRecord().participant_id);
 }
 
@@ -120,11 +189,12 @@ void ClientSession::UpdatePacingRate() {
 SignallingConnection::Callbacks ClientSession::CreateSignallingCallbacks() {
   return {.on_message =
               [this](const boost::json::value& message) {
+                if (switch_trigger_) switch_trigger_->RecordMessage();
                 RecordNodeMessage(message, client_.environment.clock.GetNow(), GetRecord());
               },
           .on_resume_token =
               [this](const std::string& token, const std::vector<SocketAddress>& standbys) {
-                if (failure_ && !connection_) return;
+                if ((failure_ && !connection_) || IsStandby()) return;
                 first_standby_ = standbys.empty() ? std::nullopt : std::optional(standbys.front());
                 callbacks_.on_resume_token(token, standbys);
               },
@@ -152,10 +222,21 @@ SignallingConnection::Callbacks ClientSession::CreateSignallingCallbacks() {
               },
           .on_pong =
               [this] {
+                if (IsStandby()) return callbacks_.on_standby_pong();
                 last_pong_time_ = client_.environment.scheduler.GetNow();
                 if (!failure_) CheckLiveness();
               },
-          .on_failed = [this](const std::string& reason) { Fail(reason); }};
+          .on_switch_state =
+              [this](const boost::json::object& state, bool is_overloaded) {
+                switch_state_ = state;
+                is_node_overloaded_ = is_overloaded;
+              },
+          .on_switch_order =
+              [this](bool is_handover) {
+                is_handover_ordered_ = is_handover;
+                switch_order_timer_.StartAfter({});
+              },
+          .on_failed = [this](const std::string& reason) { Fail(reason, {.is_connection_closed = true}); }};
 }
 
 void ClientSession::HandleError(const SignallingConnection::NodeError& error) {
@@ -191,19 +272,17 @@ void ClientSession::HandleJoined(const SignallingConnection::Joined& joined) {
        .on_keyframe_requested = std::bind_front(&ClientMedia::HandleKeyframeRequest, &client_.media)});
   if (!connection) return Fail(connection.GetError().message);
   connection_ = std::move(*connection);
-  if (!handover_) GetRecord().joined_time = environment.clock.GetNow();
-  GetPositions().ResetTimings();
-  CheckLiveness();
+  if (IsStandby()) return liveness_timer_.Stop();
+  GetRecord().joined_time = environment.clock.GetNow();
+  client_.positions.ResetTimings();
   client_.video_handover.reset();
-  if (handover_) {
-    client_.video_handover.emplace(client_.history, connection_index_);
-  } else {
-    callbacks_.on_joined();
-  }
+  CheckLiveness();
+  callbacks_.on_joined();
 }
 
 void ClientSession::HandleSlots(const std::vector<SignallingConnection::Slot>& slots) {
   if (!connection_) return;
+  has_slots_ = !slots.empty();
   SlotsMessageRecord record = CreateSlotsRecord(slots, client_.environment.clock.GetNow());
   if (handover_) {
     handover_->slots = std::move(record);
@@ -214,6 +293,7 @@ void ClientSession::HandleSlots(const std::vector<SignallingConnection::Slot>& s
 
 void ClientSession::HandleFrame(const ReceivedFrame& received) {
   last_frame_time_ = received.arrival_time;
+  if (switch_trigger_) switch_trigger_->RecordFrame(received.arrival_time);
   if (handover_ && received.frame->codec == Codec::kOpus) {
     std::erase_if(handover_->buffered_audio, [&](const ReceivedFrame& packet) {
       return received.arrival_time - packet.arrival_time > kMinAudioBufferDuration;
@@ -237,7 +317,7 @@ bool ClientSession::IsPingUnanswered() const {
 }
 
 void ClientSession::ProbeStandby() {
-  if (failure_ || !first_standby_ || !IsPingUnanswered()) return;
+  if (failure_ || switch_trigger_ || !first_standby_ || !IsPingUnanswered()) return;
   standby_probe_ = std::make_unique<EmulatedWebSocket>(
       client_.environment.scheduler, client_.environment.network, client_.link, *first_standby_, "/v1/signal",
       EmulatedWebSocket::ConnectCallbacks{.on_open =
@@ -273,10 +353,13 @@ void ClientSession::FailForSilence() {
   silence_failure_time_ = client_.environment.scheduler.GetNow();
 }
 
+bool ClientSession::HasRecovered() const {
+  return silence_failure_time_ &&
+         std::max(connection_->GetLastReceiveTime(), last_pong_time_) >= *silence_failure_time_;
+}
+
 bool ClientSession::TryRecover() {
-  if (!silence_failure_time_ ||
-      std::max(connection_->GetLastReceiveTime(), last_pong_time_) < *silence_failure_time_)
-    return false;
+  if (!HasRecovered()) return false;
   silence_failure_time_.reset();
   failure_.reset();
   GetRecord().end_reason.clear();

@@ -90,6 +90,11 @@ void NodeConnector::StartConnecting(size_t parallel_count) {
   RestartAttempts();
 }
 
+void NodeConnector::StopConnecting() {
+  attempts_.clear();
+  for (Timer* timer : {&preference_timer_, &spare_timer_, &timeout_timer_, &retry_timer_}) timer->Stop();
+}
+
 void NodeConnector::RestartAttempts() {
   if (region_selector_) region_selector_->CancelSelection();
   attempts_.clear();

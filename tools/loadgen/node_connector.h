@@ -41,10 +41,6 @@ class NodeConnector {
     candidates_.assign(standbys.begin(), standbys.end());
   }
 
-  void PrependCandidates(const std::vector<SocketAddress>& nodes) {
-    candidates_.insert(candidates_.begin(), nodes.begin(), nodes.end());
-  }
-
   // Opens the first connection. With `lookup`, it goes to the node that a random node names in response. The
   // application server sends that request, so it does not cross the client's link.
   void StartFirstConnection(std::optional<HttpRequest> lookup);
@@ -53,6 +49,7 @@ class NodeConnector {
   // does, it tries the next candidates with the SDK's timeouts and delays. The first candidate has a lead of
   // kFirstStandbyPreference.
   void StartConnecting(size_t parallel_count);
+  void StopConnecting();
 
  private:
   struct Attempt {

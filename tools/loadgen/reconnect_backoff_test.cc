@@ -21,6 +21,11 @@ TEST(ReconnectBackoffTest, HasTheValuesOfTheSdk) {
                                     {"STANDBY_PROBE_DELAY_MS", kStandbyProbeDelay},
                                     {"FIRST_STANDBY_PREFERENCE_MS", kFirstStandbyPreference},
                                     {"SPARE_STANDBY_DELAY_MS", kSpareStandbyDelay},
+                                    {"SILENCE_BEFORE_SWITCH_PING_MS", kSilenceBeforeSwitchPing},
+                                    {"STANDBY_PING_DELAY_MS", kStandbyPingDelay},
+                                    {"MIN_SILENCE_BEFORE_SWITCH_MS", kMinSilenceBeforeSwitch},
+                                    {"STANDBY_TIMEOUT_MS", kStandbyTimeout},
+                                    {"FIRST_STANDBY_DELAY_MS", kFirstStandbyDelay},
                                     {"STABLE_SESSION_MS", kStableSessionDuration}}) {
     EXPECT_THAT(source.str(), testing::HasSubstr(fmt::format("const {} = {};", name, value / 1ms)));
   }
@@ -28,6 +33,7 @@ TEST(ReconnectBackoffTest, HasTheValuesOfTheSdk) {
                                                            kMaxLostSessionRetryIndex)));
   for (const auto& [name, policy] : {std::pair{"REFUSAL_BACKOFF", kRefusalBackoff},
                                      {"FAILURE_BACKOFF", kFailureBackoff},
+                                     {"STANDBY_BACKOFF", kStandbyBackoff},
                                      {"JOIN_TIMEOUTS", kJoinTimeouts}}) {
     EXPECT_THAT(source.str(), testing::HasSubstr(fmt::format(
                                   "const {}: BackoffPolicy = [{}, {}, {}];", name, policy.initial_delay / 1ms,

@@ -8,6 +8,7 @@
 #include "tools/loadgen/node_connector.h"
 #include "tools/loadgen/reconnect_backoff.h"
 #include "tools/loadgen/room_call.h"
+#include "tools/loadgen/standby_keeper.h"
 
 namespace ronde::tools {
 
@@ -45,8 +46,14 @@ class SyntheticClient {
   void SendJoin(std::unique_ptr<EmulatedWebSocket> web_socket);
   void DialRoomCall(std::optional<NodeId> node_id = std::nullopt);
   void HandleJoined();
-  void StartHandover(const std::vector<SocketAddress>& targets);
+  std::unique_ptr<ClientSession> CreateSession(std::unique_ptr<EmulatedWebSocket> web_socket,
+                                               bool is_standby);
+  void HandleOffer(const std::vector<SocketAddress>& targets);
+  void HandleStandbyPong();
+  void SwitchToStandby();
+  void StartHandover();
   void HandleHandoverFailure(bool has_old_session_failed, const SessionFailure& failure);
+  bool IsHandingOver() const { return joining_session_ && joining_session_->IsHandoverPending(); }
   TimeDelta ComputeRetryDelay(const SessionFailure& failure);
   void HandleFailure(const SessionFailure& failure);
 
@@ -63,10 +70,11 @@ class SyntheticClient {
   std::optional<NodeConnector> connector_;  // Absent after `Leave`.
   std::string resume_token_;
   uint32_t generation_ = 0;
+  uint32_t standby_generation_ = 0;  // Of the session of `standby_keeper_`.
   std::optional<VideoHandover> video_handover_;
   bool was_node_full_ = false;  // At the last failure.
-  bool is_handing_over_ = false;
-  uint32_t session_generation_ = 0;  // Of `session_`.
+  bool has_session_failed_ = false;
+  StandbyKeeper standby_keeper_;
   std::unique_ptr<ClientSession> session_;
   std::unique_ptr<ClientSession> joining_session_;
   std::unique_ptr<RoomCall> room_call_;  // A room has this instead of the connector and the sessions.
@@ -74,6 +82,7 @@ class SyntheticClient {
   Timer event_timer_;
   Timer keyframe_request_timer_;
   Timer retry_timer_;
+  Timer switch_timer_{scheduler_, [this] { SwitchToStandby(); }};
 };
 
 }  // namespace ronde::tools

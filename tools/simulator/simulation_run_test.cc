@@ -69,12 +69,11 @@ TEST(SimulationRunTest, ClientsDetectPausedNodeAndResumeAsSameParticipants) {
     const ConnectionRecord& first = client.connections.front();
     if (first.node_id != history.node_events.at(0).node_ids.at(0)) continue;
     ++resumed_count;
-    // A room waits for the revocation and its standby. A phone's probe of its standby takes longer round
-    // trips.
+    // A room waits for the revocation and its standby. A phone's pings take longer round trips.
     const ClientKind kind = history.plan.clients[&client - history.clients.data()].kind;
     const bool is_room = kind == ClientKind::kRoom;
-    const double expected_time_ms = is_room ? 6600 : (kind == ClientKind::kPhone ? 6680 : 6560);
-    EXPECT_EQ(first.end_reason, is_room ? "re-INVITE from another node" : "no answer to ping");
+    const double expected_time_ms = is_room ? 6600 : (kind == ClientKind::kPhone ? 6250 : 6170);
+    EXPECT_EQ(first.end_reason, is_room ? "re-INVITE from another node" : "switched");
     EXPECT_NEAR(ToMilliseconds(client.connections.at(1).attempt_time), expected_time_ms, 100);
     EXPECT_EQ(client.connections.back().participant_id, first.participant_id);
     EXPECT_TRUE(client.connections.back().connected_time);

@@ -7,6 +7,7 @@
 #include "call/controller/speaker_orders.h"
 #include "call/controller/state_timeline.h"
 #include "call/protocol/call_history.h"
+#include "call/protocol/standby_refusal.h"
 
 namespace ronde {
 namespace {
@@ -37,6 +38,10 @@ CallController::CallController(const ControllerContext& context, CallCoordinator
       coordinator_attachment_(
           coordinator.AttachController(std::bind_front(&CallController::HandleCoordinatorChange, this))) {
   state_.controller = context.membership.GetSelf().identity;
+  roster_.ObserveEndedHandovers(
+      [this](NodeIdentity edge_node, ParticipantId participant_id, uint32_t generation) {
+        context_.messenger.Send(edge_node.id, StandbyRefusal{call_id_, participant_id, generation});
+      });
   HandleCoordinatorChange(/*is_commit=*/false);
 }
 

@@ -100,6 +100,9 @@ void Roster::RemoveParticipant(ParticipantId participant_id, uint32_t last_gener
   if (last_generation > 0 || entry.mapped().speaker_rank > 0)
     tombstones_[participant_id] = {last_generation, now + kTombstoneLifetime, entry.mapped().speaker_rank};
   if (active_speaker_ == participant_id) active_speaker_.reset();
+  if (const Entry& removed = entry.mapped();
+      handover_observer_ && removed.handover_generation > removed.participant.generation)
+    handover_observer_(removed.handover_node, participant_id, removed.handover_generation);
 }
 
 void Roster::AddToIndexes(const Participant& participant) {

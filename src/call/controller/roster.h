@@ -19,6 +19,11 @@ class Roster {
 
   enum class HandoverVerdict { kAccepted, kSuperseded, kUnlisted };
 
+  // Runs when a participant with a standby or a pending handover is removed. It must not change the roster.
+  using HandoverObserver =
+      std::function<void(NodeIdentity edge_node, ParticipantId participant_id, uint32_t generation)>;
+  void ObserveEndedHandovers(HandoverObserver observer) { handover_observer_ = std::move(observer); }
+
   // Replaces the participants of `edge_node`. Returns those that are superseded, which it must disconnect.
   Generations ApplyReport(NodeIdentity edge_node, std::span<const Participant> participants, Timestamp now);
   // A participant has at most one pending handover: the first one with the highest generation.
@@ -74,6 +79,7 @@ class Roster {
   void AddToIndexes(const Participant& participant);
   void RemoveFromIndexes(const Participant& participant);
 
+  HandoverObserver handover_observer_;
   std::map<ParticipantId, Entry> entries_;
   // Each edge reports every second, so neither a report nor `FillState` may visit all of `entries_`.
   std::set<std::pair<NodeIdentity, ParticipantId>> participants_by_edge_;

@@ -1,5 +1,6 @@
 #include "call/edge/edge_service.h"
 
+#include "call/protocol/standby_refusal.h"
 #include "pipeline/encoding/rendition_messages.h"
 #include "recording/model/orphaned_call.h"
 
@@ -8,6 +9,25 @@ namespace {
 
 constexpr TimeDelta kMaintenanceInterval = 500ms;
 constexpr TimeDelta kIsolationCheckInterval = 20ms;
+// Bounds the rate at which all connections are visited.
+constexpr TimeDelta kSwitchOrderDelay = 20ms;
+// The clients of a call wait this long after its last offer for one that is not ready.
+constexpr TimeDelta kReadyTimeout = 2s;
+
+// From a request until a link of 300 kbps has carried the keyframe.
+constexpr TimeDelta kSlowKeyframeDuration = 500ms;
+
+// A switch would discard the keyframe on a slow uplink, and its viewers would wait for a second one.
+Timestamp GetReadyTime(ClientConnection& connection, Scheduler& scheduler) {
+  if (!connection.IsReady()) return Timestamp::max();
+  ParticipantSession& session = *connection.FindSession();
+  Timestamp time = Timestamp::min();
+  if (!session.GetEgress().IsLinkSlow()) return time;
+  for (const SwitchState::KeyframeRequest& request : session.GetSwitchState().keyframe_requests)
+    time =
+        std::max(time, scheduler.GetNow() + (request.time - scheduler.GetWallTime()) + kSlowKeyframeDuration);
+  return time;
+}
 
 bool CanErase(const EdgeCall& call) { return call.IsIdle() && !call.IsReferenced(); }
 
@@ -24,10 +44,21 @@ EdgeService::EdgeService(const EdgeContext& context, OverloadControl& overload, 
             std::move(token_key),
             std::move(turn),
             std::bind_front(&EdgeService::GetCall, this),
-            std::bind_front(&EdgeService::HasMembers, this)},
+            std::bind_front(&EdgeService::HasMembers, this),
+            [this] { switch_timer_.StartNoLaterThan(context_.scheduler.GetNow() + kSwitchOrderDelay); }},
       call_migrator_(context_, overload, calls_, connections_),
       maintenance_timer_(context.scheduler, [this] { RunMaintenance(); }),
       isolation_timer_(context.scheduler, [this] { CheckIsolation(); }),
+      switch_handler_(context.messenger.RegisterHandler<SwitchNotice>(
+          [this](const MessageSender&, const SwitchNotice& notice) {
+            const auto call = calls_.find(notice.call_id);
+            if (call != calls_.end()) call->second.HandleSwitchNotice(notice.participant);
+          })),
+      refusal_handler_(context.messenger.RegisterHandler<StandbyRefusal>(
+          [this](const MessageSender&, const StandbyRefusal& refusal) {
+            const auto call = calls_.find(refusal.call_id);
+            if (call != calls_.end()) call->second.RefuseStandby(refusal.participant_id, refusal.generation);
+          })),
       state_handler_(context.messenger.RegisterHandler<CallStateUpdate>(
           [this](const MessageSender&, CallStateUpdate update) {
             const auto call = calls_.find(update.call_id);
@@ -52,7 +83,7 @@ EdgeService::EdgeService(const EdgeContext& context, OverloadControl& overload, 
       presence_handler_(context.messenger.RegisterRequestHandler<RecordedPresenceRequest>(
           [this](const MessageSender&, const RecordedPresenceRequest& request, const auto& responder) {
             responder(
-                GetCalls().contains(request.call_id) &&
+                GetCalls().contains(request.call_id) && !GetCall(request.call_id).HasOnlyStandbys() &&
                 GetCall(request.call_id).GetControllerLink().HasRecordedParticipants(request.recording_id));
           })),
       orphaned_call_handler_(context.messenger.RegisterRequestHandler<QueryOrphanedCallRequest>(
@@ -119,6 +150,7 @@ void EdgeService::ShedVideo() {
   std::map<std::string_view, uint64_t> first_connection_ids;
   std::multimap<uint64_t, ParticipantSession*, std::greater<>> sessions;
   for (auto& [connection_id, connection] : connections_) {
+    connection.RefreshSwitchState();
     if (const Admission* admission = connection.FindAdmission()) {
       sessions.emplace(first_connection_ids.try_emplace(admission->call_id, connection_id).first->second,
                        connection.FindSession());
@@ -146,11 +178,38 @@ void EdgeService::CheckIsolation() {
   for (auto& [connection_id, connection] : connections_) connection.AdviseReconnect("node_cut_off");
 }
 
+// The clients of a call switch together, so that each sender's first keyframe serves all its viewers.
+void EdgeService::OrderSwitches() {
+  struct MovingCall {
+    std::vector<ClientConnection*> connections;
+    Timestamp last_offer_time = Timestamp::min();
+    Timestamp ready_time = Timestamp::min();
+  };
+  std::map<std::string_view, MovingCall> calls;
+  for (auto& [connection_id, connection] : connections_) {
+    if (!connection.GetOfferTime()) continue;
+    MovingCall& call = calls[connection.FindAdmission()->call_id];
+    call.connections.push_back(&connection);
+    call.last_offer_time = std::max(call.last_offer_time, *connection.GetOfferTime());
+    call.ready_time = std::max(call.ready_time, GetReadyTime(connection, context_.scheduler));
+  }
+  for (const auto& [call_id, call] : calls) {
+    const Timestamp order_time = std::min(call.ready_time, call.last_offer_time + kReadyTimeout);
+    if (context_.scheduler.GetNow() < order_time) {
+      switch_timer_.StartNoLaterThan(order_time);
+      continue;
+    }
+    for (ClientConnection* connection : call.connections) connection->OrderSwitch();
+  }
+}
+
 void EdgeService::RunMaintenance() {
   std::erase_if(calls_, [](const auto& entry) { return CanErase(entry.second); });
   for (auto& [call_id, call] : calls_) call.SampleQuality();
-  for (auto& [connection_id, connection] : connections_)
+  for (auto& [connection_id, connection] : connections_) {
     connection.RefreshResumeInfo(has_membership_changed_);
+    connection.RefreshSwitchState();
+  }
   has_membership_changed_ = false;
   context_.membership.SetLocalParticipantCount(static_cast<int>(CountParticipants()));
 }

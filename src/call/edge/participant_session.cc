@@ -27,8 +27,7 @@ ParticipantSession::ParticipantSession(const EdgeContext& context, EdgeCall& cal
       call_(call),
       participant_(std::move(participant)),
       observer_(observer),
-      callbacks_(std::move(callbacks)),
-      muted_kinds_(call.GetMutedKinds(participant_)) {}
+      callbacks_(std::move(callbacks)) {}
 
 ParticipantSession::~ParticipantSession() {
   if (!is_member_) return;
@@ -53,6 +52,7 @@ void ParticipantSession::ReportQuality() {
 
 Status ParticipantSession::EnterCall(MediaConnection& connection, bool is_handover) {
   connection_ = &connection;
+  muted_kinds_ = call_.GetMutedKinds(participant_);
   is_handover_pending_ = is_handover;
   egress_ = std::make_unique<VideoEgress>(context_, call_, participant_.id, connection, observer_);
   egress_->SetBlocked(true);
@@ -82,7 +82,25 @@ VideoIngress& ParticipantSession::AddVideoSource(int track_index, SourceKind kin
   source.video_ingress = std::make_unique<VideoIngress>(context_, std::move(video), *connection_, track_index,
                                                         observer_, [this] { AnnounceSources(); });
   source.video_ingress->SetMicrophoneClock([this] { return last_audio_time_; });
+  source.video_ingress->SetRequestObserver(callbacks_.on_keyframe_request_sent);
   return *source.video_ingress;
+}
+
+void ParticipantSession::ContinueAfterSwitch(const SwitchState& state) {
+  egress_->ContinueAfterSwitch(state.downlink_rate);
+  for (const auto& [track_index, source] : sources_by_track_) {
+    if (!source.video_ingress || is_handover_pending_) continue;
+    source.video_ingress->AdoptKeyframeRequests(state);
+    source.video_ingress->WithholdUpperLayers();
+  }
+}
+
+SwitchState ParticipantSession::GetSwitchState() const {
+  SwitchState state{egress_->FindMeasuredRate()};
+  for (const auto& [track_index, source] : sources_by_track_) {
+    if (source.video_ingress) source.video_ingress->FillSwitchState(state);
+  }
+  return state;
 }
 
 void ParticipantSession::Start() {
@@ -255,9 +273,12 @@ void ParticipantSession::HandleSettingsChange() {
   observer_.HandleMutedKinds(muted_kinds_);
 }
 
-void ParticipantSession::CommitHandover() {
+void ParticipantSession::CommitHandover(const SwitchState& state) {
   if (!std::exchange(is_handover_pending_, false)) return;
   context_.counters.Increment("edge_handovers");
+  for (const auto& [track_index, source] : sources_by_track_) {
+    if (source.video_ingress) source.video_ingress->AdoptKeyframeRequests(state);
+  }
   if (connection_->IsConnected()) StartIngress();
   egress_->SetMinReplayTime(context_.scheduler.GetNow());
   call_.CommitHandover(participant_);
@@ -270,6 +291,7 @@ void ParticipantSession::StartIngress() {
 }
 
 void ParticipantSession::HandleConnected() {
+  if (!egress_) return;
   if (!is_handover_pending_) StartIngress();
   is_connected_ = true;
   StartAudioEgress();

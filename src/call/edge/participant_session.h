@@ -26,6 +26,8 @@ class ParticipantSession final : private EdgeCall::Member {
     std::function<void(DepartureReason)> on_evicted;
     // See `EdgeCall::IsAdmitted`. Runs before the observer hears of the call.
     std::function<void()> on_admitted = [] {};
+    // A source was asked for a keyframe.
+    std::function<void()> on_keyframe_request_sent;
   };
 
   // `observer` must outlive the session.
@@ -41,11 +43,14 @@ class ParticipantSession final : private EdgeCall::Member {
   // `formats` has the smallest layer first.
   VideoIngress& AddVideoSource(int track_index, SourceKind kind, Codec codec,
                                std::span<const VideoFormat> formats, bool is_enabled);
+  // Call before `Start` if the connection was a standby.
+  void ContinueAfterSwitch(const SwitchState& state);
+  SwitchState GetSwitchState() const;
   // Tells the observer the call's current state, once the participant is admitted.
   void Start();
 
   // Makes this connection the participant's, and publishes its sources. Does nothing without a handover.
-  void CommitHandover();
+  void CommitHandover(const SwitchState& state = {});
   bool IsHandoverPending() const { return is_handover_pending_; }
   bool CanRenewToken() const { return is_member_ && call_.CanRenewToken(participant_); }
   // Without this, the participant stays in the call for `kResumeGracePeriod` after the session's end.
@@ -68,8 +73,14 @@ class ParticipantSession final : private EdgeCall::Member {
   void PublishData(DataMessage message, const std::function<void(const Status&)>& callback);
   void SetRecording(bool is_enabled, const std::function<void(const Status&)>& callback);
 
-  // The events of the connection.
+  // The events of the connection. Before `EnterCall`, they have no effect.
   void HandleConnected();
+  void HandleKeyframeRequest(int track_index) {
+    if (egress_) egress_->HandleKeyframeRequest(track_index);
+  }
+  void HandleEstimateChange() {
+    if (egress_) egress_->HandleEstimateChange();
+  }
   void HandleFrame(const ReceivedFrame& received);
   void HandleKeyframeNeeded(int track_index, int layer_index);
 

@@ -12,6 +12,7 @@ namespace ronde {
 
 inline constexpr int kSignallingVersion = 1;
 inline constexpr size_t kMaxSignallingMessageSize = 256 << 10;
+inline constexpr int64_t kMaxBitrateKbps = 50'000;
 
 struct PreviewMessage {
   std::string token;
@@ -45,13 +46,17 @@ struct RecordingMessage {
   uint32_t request_id = 0;
 };
 
-struct CommitMessage {};
+struct CommitMessage {
+  SwitchState state;
+};
+
+struct ReadyMessage {};
 struct PingMessage {};
 struct LeaveMessage {};
 
-using ClientMessage =
-    std::variant<JoinRequest, PreviewMessage, ViewMessage, SourceMessage, PositionsMessage, RosterMessage,
-                 PublishDataMessage, RecordingMessage, CommitMessage, PingMessage, LeaveMessage>;
+using ClientMessage = std::variant<JoinRequest, PreviewMessage, ViewMessage, SourceMessage, PositionsMessage,
+                                   RosterMessage, PublishDataMessage, RecordingMessage, CommitMessage,
+                                   ReadyMessage, SwitchRequest, PingMessage, LeaveMessage>;
 
 // Fails with kInvalidArgument and a message that names the field.
 Result<ClientMessage> ParseClientMessage(std::string_view text);
