@@ -169,14 +169,16 @@ TEST_F(CallLogCheckTest, RejectsResumeAfterLeave) {
 
 TEST_F(CallLogCheckTest, LetsNoFullDiskExcuseAResumeAfterALeave) {
   AddConnection("alice", kAlice, 12s, 13s, /*is_resume=*/true);
-  AddNodeEvent(history_, EventAction::kFillDisk, {.apply_time = 9s, .undo_time = 15s, .node_ids = {NodeId{3}}});
+  AddNodeEvent(history_, EventAction::kFillDisk,
+               {.apply_time = 9s, .undo_time = 15s, .node_ids = {NodeId{3}}});
   EXPECT_THAT(ListViolations(), HasSubstr("continued a session after its leave"));
 }
 
 TEST_F(CallLogCheckTest, RejectsResumeOfReplacedSessionUnlessItsNodeIsCutOff) {
   AddConnection("alice", ParticipantId{3}, 7s, 9s);
   AddConnection("alice", kAlice, 8s, 9s, /*is_resume=*/true);
-  AddNodeEvent(history_, EventAction::kPartitionNode, {.apply_time = 6s, .undo_time = 9s, .node_ids = {NodeId{3}}});
+  AddNodeEvent(history_, EventAction::kPartitionNode,
+               {.apply_time = 6s, .undo_time = 9s, .node_ids = {NodeId{3}}});
   EXPECT_THAT(ListViolations(), HasSubstr("that a later join had replaced"));
   history_.node_events.front().node_ids = {NodeId{0}};
   EXPECT_THAT(ListViolations(), testing::Not(HasSubstr("that a later join had replaced")));
