@@ -86,5 +86,7 @@ The last three can mark speech that never was; the API says "may be missing". Th
 
 **Wrong guess.** The age of the state that a surviving edge hands over does not bound the last report of another edge: the gap began 151 ms late. It now starts 0.5 s earlier.
 
+The marker of a ledger without segments began at the arrival of its first packet. In two of 15,000 seeds, that packet had been spoken 20 ms earlier, during a room's handover. Each such marker now starts 5 s sooner, the longest stall that an edge admits.
+
 **Limits, by reading.** An edge that is cut off, receives its first speech, and crashes before its lease ends leaves under 3 s unmarked. If all edges and the controller fail in one outage, and only some had
 a ledger, the marker starts where those end.

@@ -1,6 +1,7 @@
 // What a recording saves and reports while etcd or its controller is down.
 
 #include "base/auth/tokens.h"
+#include "media/model/recording_sink.h"
 #include "tests/integration/api_test_support.h"
 
 namespace ronde::tools {
@@ -236,7 +237,7 @@ class UncommittedTrackTest : public RecordingOutageTest {
     api_node_index_ = encoder_index_;
   }
 
-  // Returns the time by which the gap precedes the speech.
+  // Returns the time by which the gap precedes the speech, beyond the stall that its first packet can end.
   TimeDelta ExpectSpeechGap() {
     SetMetadataAvailable(true);
     world_.RunFor(30s);
@@ -245,9 +246,9 @@ class UncommittedTrackTest : public RecordingOutageTest {
     EXPECT_EQ(recording.at("speech_gaps").as_array().size(), 1) << recording;
     const json::value& gap = recording.at("speech_gaps").at(0);
     const TimeDelta lead = start_time_.time_since_epoch() - TimeDelta(gap.at("start_us").as_int64());
-    EXPECT_GT(lead, -20ms);
+    EXPECT_GT(lead, 1s);
     EXPECT_GE(WallTime(TimeDelta(gap.at("end_us").as_int64())), end_time_);
-    return lead;
+    return lead - kMaxAudioLateness;
   }
 
   WallTime start_time_;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "media/model/recording_sink.h"
+
 namespace ronde {
 namespace {
 
@@ -57,6 +59,8 @@ std::optional<SpeechGap> FindLostTail(const Ledger& ledger, std::span<const Trac
     if (ledger.IsClosed() && ledger.has_dropped_frames && last.end_time < gap.end_time) return gap;
     return std::nullopt;
   }
+  // The ledger opened at the arrival of its first packets, which a stall can have delayed.
+  if (entries.empty()) gap.start_time -= kMaxAudioLateness;
   gap.end_time = std::max(gap.end_time, last.end_time + kSpeakerResumeDuration);
   gap.reason = ledger.IsEndUnknown() ? GapReason::kUnreachable : GapReason::kRecovering;
   if (ledger.IsFinal()) gap.reason = GapReason::kWriterFailed;
@@ -96,7 +100,8 @@ CaptureTime AddTrackLedger(const RecordingRecord& record, uint32_t number, const
     ++index;
   }
   if (const std::optional<SpeechGap> gap = FindLostTail(ledger, entries, now))
-    add_gap(gap->start_time, gap->end_time, gap->reason);
+    add_gap(std::max(gap->start_time, std::min(ToCaptureTime(record.start_time), saved_time)), gap->end_time,
+            gap->reason);
   timeline.has_unreachable_ledger |= ledger.IsEndUnknown();
   if (!ledger.IsClosed()) timeline.speech_end_time = std::min(timeline.speech_end_time, listed_time);
   std::ranges::copy(gaps, std::back_inserter(timeline.speech_gaps));
