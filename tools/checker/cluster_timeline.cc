@@ -156,11 +156,11 @@ ClusterTimeline::ClusterTimeline(const RunHistory& history)
   }
 }
 
-ClusterTimeline::ClusterTimeline(const ClusterTimeline& deployment, CallScope scope)
+ClusterTimeline::ClusterTimeline(const ClusterTimeline& deployment, const CallScope& scope)
     : history_(deployment.history_),
       deployment_(&deployment),
       shared_(deployment.shared_),
-      scope_(GetLayout().CountCells() == 1 ? deployment.scope_ : std::move(scope)),
+      scope_(GetLayout().CountCells() == 1 ? deployment.scope_ : scope),
       faults_(SelectFaults(history_, GetLayout(), scope_)) {
   ListTransitions();
 }

@@ -39,7 +39,7 @@ class ClusterTimeline {
   // The timeline of the whole deployment.
   explicit ClusterTimeline(const RunHistory& history);
   // The timeline of one call. `deployment` must outlive it.
-  ClusterTimeline(const ClusterTimeline& deployment, CallScope scope);
+  ClusterTimeline(const ClusterTimeline& deployment, const CallScope& scope);
 
   const ClusterTimeline& GetDeployment() const { return deployment_ != nullptr ? *deployment_ : *this; }
   const DeploymentLayout& GetLayout() const { return shared_->layout; }

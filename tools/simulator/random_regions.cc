@@ -54,7 +54,7 @@ EventAction RandomRegions::DrawAction() {
 
 std::string RandomRegions::DrawEventKeys(EventAction action, bool may_narrow) {
   const size_t index = DrawRegion();
-  const std::string region_key = fmt::format("region = {:?}\n", kRegionNames.at(index));
+  std::string region_key = fmt::format("region = {:?}\n", kRegionNames.at(index));
   const std::string cell_key = fmt::format("cell = {}\n", random_.GenerateBelow(cell_counts_[index]));
   switch (action) {
     case EventAction::kKillCell:

@@ -123,6 +123,7 @@ void ReadGroupRegions(TomlReader& table, const WorkloadCluster& cluster, CallGro
   const double sum = std::reduce(group.region_shares.begin(), group.region_shares.end());
   if (std::abs(sum - 1) <= kShareSumTolerance) return;
   std::vector<std::string_view> names;
+  names.reserve(cluster.regions.size());
   for (const WorkloadRegion& region : cluster.regions) names.push_back(region.name);
   table.ReportError("regions",
                     fmt::format("the shares of {} add up to {:g}, not 1", fmt::join(names, ", "), sum));
