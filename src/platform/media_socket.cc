@@ -47,6 +47,11 @@ void MediaSocket::SetPrefetcher(const Prefetcher& prefetcher) {
   if (ipv6_socket_) ipv6_socket_->SetPrefetcher(prefetcher);
 }
 
+bool MediaSocket::SteerUdpSources(std::span<const SteeringRule> rules) const {
+  const bool is_ipv4_complete = !ipv4_socket_ || SteerSources(*ipv4_socket_, rules);
+  return (!ipv6_socket_ || SteerSources(*ipv6_socket_, rules)) && is_ipv4_complete;
+}
+
 MutableByteView MediaSocket::QueueMessage(const SocketAddress& destination, size_t size,
                                           size_t segment_size) {
   DatagramSocket& socket = destination.is_tcp ? tcp_socket_ : *GetUdpSocket(destination);

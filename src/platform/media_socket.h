@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "platform/socket_steering.h"
 #include "platform/tcp_datagram_socket.h"
 
 namespace ronde {
@@ -31,6 +32,8 @@ class MediaSocket final : public DatagramSocket {
   // `destination` is the source of an earlier datagram.
   MutableByteView QueueMessage(const SocketAddress& destination, size_t size, size_t segment_size) override;
 
+  // See `AttachSteeringRules`.
+  bool SteerUdpSources(std::span<const SteeringRule> rules) const;
   TcpDatagramSocket& GetTcpSocket() { return tcp_socket_; }
 
  private:

@@ -109,6 +109,8 @@ class UdpSocket final : public DatagramSocket {
 
   SocketAddress GetLocalAddress() const override { return FromNativeAddress(local_address_); }
 
+  const FileDescriptor& GetDescriptor() const { return socket_; }
+
   void SetReceiver(Receiver receiver) override {
     receiver_ = receiver ? std::make_shared<Receiver>(std::move(receiver)) : nullptr;
   }
@@ -351,6 +353,11 @@ Result<std::unique_ptr<DatagramSocket>> CreateUdpSocket(EventLoop& loop, Counter
   const auto open_socket = BindUdpSocket(loop, counters, address, options);
   if (!open_socket) return open_socket.GetError();
   return (*open_socket)();
+}
+
+bool SteerSources(const DatagramSocket& socket, std::span<const SteeringRule> rules) {
+  return AttachSteeringRules(dynamic_cast<const UdpSocket&>(socket).GetDescriptor(),
+                             socket.GetLocalAddress().IsIpv4(), rules);
 }
 
 }  // namespace ronde

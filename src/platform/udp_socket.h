@@ -5,6 +5,7 @@
 #include "base/counters.h"
 #include "base/io/datagram_socket.h"
 #include "platform/event_loop.h"
+#include "platform/socket_steering.h"
 
 namespace ronde {
 
@@ -36,5 +37,8 @@ Result<std::unique_ptr<DatagramSocket>> CreateUdpSocket(EventLoop& loop, Counter
 Result<std::function<std::unique_ptr<DatagramSocket>()>> BindUdpSocket(EventLoop& loop, Counters& counters,
                                                                        const SocketAddress& address,
                                                                        const UdpSocketOptions& options);
+
+// See `AttachSteeringRules`. `socket` is from `CreateUdpSocket`, with `shares_port`.
+bool SteerSources(const DatagramSocket& socket, std::span<const SteeringRule> rules);
 
 }  // namespace ronde

@@ -224,6 +224,7 @@ Status ClientConnection::PrepareSession(const JoinRequest& join) {
   Result<AnsweredOffer> answered =
       host_.transport.AnswerOffer(join.sdp, join.has_video_orientation, !join.has_signalling_connection);
   if (!answered) return answered.GetError();
+  answered->affinity_key = admission_.call_id;
   PreparedOffer offer{*std::move(answered)};
   for (const SourceDeclaration& declaration : join.sources) {
     const Result<int> track_index = PrepareSourceTrack(declaration, offer.offer.session.rtp_parameters);

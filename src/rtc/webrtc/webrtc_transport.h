@@ -18,6 +18,8 @@ struct AnsweredOffer {
   IceCredentials local_credentials;
   IceCredentials remote_credentials;
   std::string answer_sdp;
+  // Connections with the same key, unless it is empty, exchange frames and so prefer the same thread.
+  std::string affinity_key;
 };
 
 // The ICE-lite server side of a node's peer connections, on one thread or on several.

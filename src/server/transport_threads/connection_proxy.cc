@@ -13,13 +13,15 @@ void ReceiveFrameTask::operator()() {
 }
 
 ConnectionProxy::ConnectionProxy(Scheduler& scheduler, ConnectionDirectory& directory, AnsweredOffer offer,
-                                 PeerConnectionCallbacks callbacks)
+                                 PeerConnectionCallbacks callbacks, MediaThread* owner,
+                                 Registration assignment)
     : estimate_(BandwidthEstimator().GetEstimate()),
       directory_(directory),
       parameters_(offer.session.rtp_parameters),
       ufrag_(offer.local_credentials.ufrag),
       callbacks_(std::move(callbacks)),
-      link_(new ConnectionLink{.proxy = this, .offer = std::move(offer)}),
+      link_(new ConnectionLink{.proxy = this, .offer = std::move(offer), .owner = owner}),
+      assignment_(std::move(assignment)),
       connect_timer_(scheduler, [this] {
         HandleClosed({ErrorCode::kTimeout, fmt::format("ICE and DTLS did not complete in {} s",
                                                        ToSeconds(PeerConnection::kConnectTimeout))});

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/io/timer.h"
+#include "base/lifetime.h"
 #include "server/transport_threads/connection_link.h"
 
 namespace ronde {
@@ -9,8 +10,9 @@ namespace ronde {
 // `on_frame_sent`, and its methods return true once the request is queued.
 class ConnectionProxy final : public MediaConnection {
  public:
+  // See `ConnectionLink` for a null `owner`. It holds `assignment` until its destruction.
   ConnectionProxy(Scheduler& scheduler, ConnectionDirectory& directory, AnsweredOffer offer,
-                  PeerConnectionCallbacks callbacks);
+                  PeerConnectionCallbacks callbacks, MediaThread* owner, Registration assignment);
   ~ConnectionProxy() override;
 
   const RtpParameters& GetParameters() const override { return parameters_; }
@@ -44,6 +46,7 @@ class ConnectionProxy final : public MediaConnection {
   const std::string ufrag_;
   PeerConnectionCallbacks callbacks_;
   std::unique_ptr<ConnectionLink> link_;
+  const Registration assignment_;
   // Covers a client that sends no STUN check, so that no thread ever creates its connection.
   Timer connect_timer_;
 };

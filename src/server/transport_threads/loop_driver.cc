@@ -26,11 +26,8 @@ constexpr TimeDelta kMinInputDelay = 100us;
 }  // namespace
 
 LoopDriver::LoopDriver(EventLoop& main_loop, EventLoop& loop, Totals& totals)
-    : main_loop_(main_loop),
-      loop_(loop),
-      totals_(totals),
-      timer_(main_loop, [this] { HandleInput(); }),
-      watch_(main_loop.WatchReadable(loop.GetDescriptor(), [this] { HandleInput(); })) {
+    : main_loop_(main_loop), loop_(loop), totals_(totals), timer_(main_loop, [this] { HandleInput(); }) {
+  WatchInput();
   sem_init(&wake_count_, 0, 0);
   thread_ = std::thread([this] { RunThread(); });
 }
@@ -45,6 +42,22 @@ LoopDriver::~LoopDriver() {
 void LoopDriver::SetAffinity(const cpu_set_t& cores) {
   // After a failure the thread keeps the cores that it has.
   pthread_setaffinity_np(thread_.native_handle(), sizeof(cores), &cores);
+}
+
+void LoopDriver::SetSelfDriven(bool is_self_driven) {
+  if (is_self_driven == IsSelfDriven()) return;
+  state_ ^= kIsSelfDriven;
+  if (is_self_driven) {
+    watch_ = {};
+    totals_.input_cost -= std::exchange(counted_input_cost_, {});
+  } else {
+    WatchInput();
+  }
+  RequestRun(kNeedsInput, /*may_run_inline=*/false);
+}
+
+void LoopDriver::WatchInput() {
+  watch_ = main_loop_.WatchReadable(loop_.GetDescriptor(), [this] { HandleInput(); });
 }
 
 void LoopDriver::HandleInput() {
@@ -68,17 +81,17 @@ void LoopDriver::RunPostedTasks() {
 }
 
 void LoopDriver::RequestRun(uint8_t request, bool may_run_inline) {
-  if (state_ == 0 && may_run_inline) {
+  if (state_ == 0 && may_run_inline && !main_loop_.IsBorrowed()) {
     RunLoop(request);
     main_loop_.UpdateNow();
     if (request == kNeedsInput) timer_.Stop();
     if (next_run_time_ != Timestamp::max()) ScheduleInput(next_run_time_);
     return;
   }
-  if (state_.fetch_or(kIsOffloaded | request) == 0) sem_post(&wake_count_);
+  if ((state_.fetch_or(kIsOffloaded | request) & kIsOffloaded) == 0) sem_post(&wake_count_);
   // The loop's next deadline is unknown until the thread has returned the loop.
   if (request == kNeedsInput) timer_.Stop();
-  ScheduleInput(main_loop_.GetNextPollTime());
+  if (!IsSelfDriven()) ScheduleInput(main_loop_.GetNextPollTime());
 }
 
 void LoopDriver::ScheduleInput(Timestamp deadline) {
@@ -95,14 +108,33 @@ void LoopDriver::RunLoop(uint8_t requests) {
                     std::memory_order_relaxed);
 }
 
+bool LoopDriver::WaitForWork(Timestamp poll_time) {
+  if (IsSelfDriven()) {
+    const TimeDelta time = poll_time.time_since_epoch();
+    const timespec deadline{.tv_sec = time / 1s, .tv_nsec = (time % 1s) / 1ns};
+    if (sem_clockwait(&wake_count_, CLOCK_MONOTONIC, &deadline) == 0) return true;
+    // It fails if the main loop has made a request, which is followed by a wake-up.
+    uint8_t expected = kIsSelfDriven;
+    if (state_.compare_exchange_strong(expected, kIsSelfDriven | kIsOffloaded)) return true;
+  }
+  return sem_wait(&wake_count_) == 0;
+}
+
 void LoopDriver::RunThread() {
   pthread_setname_np(pthread_self(), "ronde-media");
   RequestShortTimeSlice();
+  Timestamp poll_time;
   while (!is_stopping_) {
-    if (sem_wait(&wake_count_) != 0) continue;
-    // The exchange fails, and the loop runs again, if the main thread has made another request meanwhile.
-    for (uint8_t expected = 0; !is_stopping_ && !state_.compare_exchange_strong(expected = kIsOffloaded, 0);)
-      RunLoop(state_.exchange(kIsOffloaded));
+    for (bool is_offloaded = WaitForWork(poll_time); is_offloaded && !is_stopping_;) {
+      const uint8_t requests = state_.fetch_and(kIsOffloaded | kIsSelfDriven);
+      const Timestamp now = ReadMonotonicClock();
+      const bool is_poll_due = (requests & kIsSelfDriven) != 0 && now >= poll_time;
+      if (is_poll_due) poll_time = now + EventLoop::kDefaultPollInterval;
+      RunLoop(is_poll_due ? requests | kNeedsInput : requests);
+      // The exchange fails, and the loop runs again, if the main loop has made another request meanwhile.
+      uint8_t expected = (requests & kIsSelfDriven) | kIsOffloaded;
+      is_offloaded = !state_.compare_exchange_strong(expected, requests & kIsSelfDriven);
+    }
   }
 }
 

@@ -13,9 +13,10 @@ namespace ronde {
 
 // Runs an event loop inside the iterations of the main loop while the work fits into them, and otherwise on a
 // thread of its own. A frame then enters and leaves a moderately loaded node in one iteration of one thread,
-// and a burst or a high load still uses every thread. See journal/packet_cost.md.
+// and a burst still uses every thread. Under a lasting load the thread polls the loop by itself. See
+// journal/packet_cost.md and journal/call_affinity.md.
 //
-// It is used on the main thread. Both loops outlive it, and nothing else runs `loop`.
+// It is used in the main loop. Both loops outlive it, and nothing else runs `loop`.
 class LoopDriver {
  public:
   // The sums over the drivers of one main loop.
@@ -37,16 +38,22 @@ class LoopDriver {
   }
   // Call after posting tasks to the loop.
   void RunPostedTasks();
+  // While set, only the loop's own thread runs it, and reads its input without the main loop's request.
+  void SetSelfDriven(bool is_self_driven);
+  bool IsSelfDriven() const { return (state_.load(std::memory_order_relaxed) & kIsSelfDriven) != 0; }
 
  private:
   // The bits of `state_`. While it is not zero, the loop belongs to `thread_`.
-  enum : uint8_t { kIsOffloaded = 1, kNeedsTasks = 2, kNeedsInput = 4 };
+  enum : uint8_t { kIsOffloaded = 1, kNeedsTasks = 2, kNeedsInput = 4, kIsSelfDriven = 8 };
 
+  void WatchInput();
   void HandleInput();
   bool FitsIteration(TimeDelta cost) const;
   void RequestRun(uint8_t request, bool may_run_inline);
   void ScheduleInput(Timestamp deadline);
   void RunLoop(uint8_t requests);
+  // Returns true once the loop is offloaded to the calling thread.
+  bool WaitForWork(Timestamp poll_time);
   void RunThread();
 
   EventLoop& main_loop_;
@@ -60,7 +67,7 @@ class LoopDriver {
   std::atomic<bool> is_stopping_ = false;
   sem_t wake_count_{};
   Timer timer_;
-  const Registration watch_;
+  Registration watch_;
   std::thread thread_;
 };
 

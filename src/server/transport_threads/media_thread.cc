@@ -18,8 +18,9 @@ constexpr size_t kSentBytesPerMicrosecond = 600;
 
 }  // namespace
 
-MediaThread::MediaThread(const Environment& environment)
+MediaThread::MediaThread(const Environment& environment, int index)
     : environment_(environment),
+      index_(index),
       to_main_(loop_, environment.main_loop),
       to_thread_(environment.main_loop, loop_,
                  [this] {
@@ -52,6 +53,25 @@ void MediaThread::Stop() {
   do {
     loop_.RunOnce(/*handles_input=*/false);
   } while (loop_.HasWaitingTasks());
+}
+
+void MediaThread::SetSelfDriven(bool is_self_driven) {
+  if (is_self_driven == IsSelfDriven()) return;
+  driver_->SetSelfDriven(is_self_driven);
+  PostTask([this, is_self_driven] { to_main_.SetBorrowsDestination(is_self_driven); });
+}
+
+void MediaThread::UpdateSteering() {
+  PostTask([this] {
+    ConnectionDirectory& directory = environment_.directory;
+    std::vector<SteeringRule> rules;
+    std::unique_lock lock(directory.mutex);
+    rules.reserve(directory.steered_addresses.size());
+    for (const SocketAddress& address : directory.steered_addresses)
+      rules.push_back({address, directory.threads_by_address.at(address)->index_});
+    lock.unlock();
+    directory.is_steering_full = !socket_->SteerUdpSources(rules);
+  });
 }
 
 bool MediaThread::SendFrame(PeerConnection& connection, OutgoingFrame frame) {
@@ -118,12 +138,14 @@ void MediaThread::RouteDatagram(const SocketAddress& source, MutableByteView dat
   if (!ufrag) {
     const auto route = directory.threads_by_address.find(source);
     if (route != directory.threads_by_address.end()) owner = route->second;
+    if (owner != nullptr && !source.is_tcp && directory.steered_addresses.insert(source).second)
+      directory.has_steering_changed = true;
   } else if (const auto entry = directory.links_by_ufrag.find(*ufrag);
              entry != directory.links_by_ufrag.end()) {
     ConnectionLink& link = *entry->second;
-    if (link.owner == nullptr) {
-      // From here on, only a task on this thread can end the link's life.
-      link.owner = this;
+    if (link.owner == nullptr) link.owner = this;
+    if (link.owner == this && link.offer) {
+      // Only a task on this thread can end the link's life.
       const std::optional<DataRate> desired_rate = link.initial_desired_rate;
       lock.unlock();
       link.connection = table_->CreateConnection(*std::exchange(link.offer, {}), CreateCallbacks(link));
@@ -133,14 +155,15 @@ void MediaThread::RouteDatagram(const SocketAddress& source, MutableByteView dat
     owner = link.owner;
   }
   lock.unlock();
-  if (owner == nullptr || owner->forwarded_datagram_count_ >= kMaxForwardedDatagrams) {
+  if (owner == nullptr || owner == this || owner->forwarded_datagram_count_ >= kMaxForwardedDatagrams) {
     return counters_.Increment("webrtc_unroutable_datagrams");
   }
-  if (source.is_tcp && owner != this) return TransferTcpConnection(*owner);
+  if (source.is_tcp) return TransferTcpConnection(*owner);
   counters_.Increment("media_thread_forwarded_datagrams");
   owner->PostFromOtherThread(
       [owner, source, arrival_time, copy = Bytes(datagram.begin(), datagram.end())]() mutable {
-        owner->table_->DeliverDatagram(source, copy, arrival_time);
+        if (!owner->table_->DeliverDatagram(source, copy, arrival_time) && ReadRecipientUfrag(copy))
+          owner->RouteDatagram(source, copy, arrival_time);
       });
 }
 
@@ -198,8 +221,10 @@ PeerConnectionCallbacks MediaThread::CreateCallbacks(ConnectionLink& link) {
 }
 
 void MediaThread::UpdateDirectory(const SocketAddress& address, bool is_routed) {
-  const std::lock_guard lock(environment_.directory.mutex);
-  auto& threads = environment_.directory.threads_by_address;
+  ConnectionDirectory& directory = environment_.directory;
+  const std::lock_guard lock(directory.mutex);
+  if (directory.steered_addresses.erase(address) > 0) directory.has_steering_changed = true;
+  auto& threads = directory.threads_by_address;
   if (is_routed) {
     threads[address] = this;
   } else if (const auto route = threads.find(address); route != threads.end() && route->second == this) {

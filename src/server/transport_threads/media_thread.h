@@ -12,7 +12,7 @@ namespace ronde {
 
 // An event loop that runs ICE, DTLS, SRTP and RTP for the clients whose datagrams reach its socket, and the
 // thread that runs the loop when the main thread has no time for it (see LoopDriver). "On the media thread"
-// means in that loop. The public methods are called on the main thread.
+// means in that loop. The public methods are called in the main loop.
 class MediaThread final : public RtpLoop {
  public:
   // The referenced objects outlive the thread.
@@ -25,7 +25,8 @@ class MediaThread final : public RtpLoop {
     LoopDriver::Totals& driver_totals;
   };
 
-  explicit MediaThread(const Environment& environment);
+  // The threads must start in the order of `index`.
+  MediaThread(const Environment& environment, int index);
   ~MediaThread() override;
 
   // Binds `addresses`, which the other media threads share.
@@ -34,6 +35,11 @@ class MediaThread final : public RtpLoop {
   void Stop();
 
   void SetAffinity(const cpu_set_t& cores) { driver_->SetAffinity(cores); }
+  // A self-driven thread also routes the frames that it receives, whenever the main loop is free.
+  void SetSelfDriven(bool is_self_driven);
+  bool IsSelfDriven() const { return driver_->IsSelfDriven(); }
+  // Passes `ConnectionDirectory::steered_addresses` to the kernel, for all threads.
+  void UpdateSteering();
 
   // Returns false, and drops the frame, if the thread is congested.
   bool SendFrame(PeerConnection& connection, OutgoingFrame frame);
@@ -61,6 +67,7 @@ class MediaThread final : public RtpLoop {
   void UpdateDirectory(const SocketAddress& address, bool is_routed);
 
   const Environment environment_;
+  const int index_;
   EventLoop loop_;
   Counters counters_;
   std::unique_ptr<MediaSocket> socket_;

@@ -1,5 +1,7 @@
 #include "server/transport_threads/threaded_transport.h"
 
+#include <numeric>
+
 #include "server/transport_threads/connection_proxy.h"
 #include "server/transport_threads/core_partition.h"
 
@@ -8,6 +10,14 @@ namespace {
 
 // An operator or a container runtime may change the cores of a running process.
 constexpr TimeDelta kAffinityCheckInterval = 1s;
+// Until the next tick, a thread passes a new client's datagrams on to the client's own thread.
+constexpr TimeDelta kTickInterval = 100ms;
+// A thread drives itself if it and all threads together use these shares of a core. Below them its 1,000
+// wake-ups per second cost more than they save. See journal/call_affinity.md.
+constexpr double kMinSelfDrivenLoad = 0.15;
+constexpr double kMinSelfDrivenTotalLoad = 1.1;
+// It continues down to this part of them.
+constexpr double kSelfDrivenHysteresis = 0.8;
 
 }  // namespace
 
@@ -17,7 +27,8 @@ Result<std::unique_ptr<ThreadedTransport>> ThreadedTransport::Start(EventLoop& m
                                                                     std::optional<DataRate> burst_rate) {
   // A shared port would also be shared, silently, with another node that is configured to use it.
   if (const auto probe = MediaSocket::Bind(main_loop, counters, addresses); !probe) return probe.GetError();
-  std::unique_ptr<ThreadedTransport> transport(new ThreadedTransport(main_loop, addresses.ListCandidates()));
+  std::unique_ptr<ThreadedTransport> transport(
+      new ThreadedTransport(main_loop, addresses.ListCandidates(), thread_count));
   if (burst_rate) burst_rate = DataRate::FromKbps(burst_rate->GetKbps() / thread_count);
   const MediaThread::Environment environment{main_loop,
                                              counters,
@@ -26,11 +37,12 @@ Result<std::unique_ptr<ThreadedTransport>> ThreadedTransport::Start(EventLoop& m
                                              burst_rate,
                                              transport->driver_totals_};
   for (int index = 0; index < thread_count; ++index) {
-    if (const Status status = transport->threads_.emplace_back(environment).Start(addresses); !status)
+    if (const Status status = transport->threads_.emplace_back(environment, index).Start(addresses); !status)
       return status.GetError();
   }
   transport->PartitionCores();
   transport->affinity_timer_.StartPeriodic(kAffinityCheckInterval);
+  transport->tick_timer_.StartPeriodic(kTickInterval);
   return {std::move(transport)};
 }
 
@@ -42,6 +54,27 @@ void ThreadedTransport::PartitionCores() {
   // The last part is left free for the main thread.
   for (int index = 0; index < thread_count; ++index)
     threads_[index].SetAffinity(SelectCorePart(cores, index, thread_count + 1));
+}
+
+void ThreadedTransport::RunTick() {
+  if (directory_.has_steering_changed.exchange(false)) threads_.front().UpdateSteering();
+  SelectSelfDrivenThreads();
+}
+
+void ThreadedTransport::SelectSelfDrivenThreads() {
+  const Timestamp now = main_loop_.GetNow();
+  const double seconds = ToSeconds(std::max(now - std::exchange(tick_time_, now), kTickInterval));
+  std::vector<double> loads(threads_.size());
+  for (size_t index = 0; index < threads_.size(); ++index) {
+    const TimeDelta busy_time(threads_[index].GetLoop().GetMeter().busy_time_us.GetValue());
+    loads[index] = ToSeconds(busy_time - std::exchange(busy_times_[index], busy_time)) / seconds;
+  }
+  const double total_load = std::reduce(loads.begin(), loads.end());
+  for (size_t index = 0; index < threads_.size(); ++index) {
+    const double scale = threads_[index].IsSelfDriven() ? kSelfDrivenHysteresis : 1;
+    threads_[index].SetSelfDriven(loads[index] >= scale * kMinSelfDrivenLoad &&
+                                  total_load >= scale * kMinSelfDrivenTotalLoad);
+  }
 }
 
 ThreadedTransport::~ThreadedTransport() {
@@ -63,7 +96,14 @@ std::vector<const EventLoop*> ThreadedTransport::ListEventLoops() const {
 
 std::unique_ptr<MediaConnection> ThreadedTransport::CreateConnection(AnsweredOffer offer,
                                                                      PeerConnectionCallbacks callbacks) {
-  return std::make_unique<ConnectionProxy>(main_loop_, directory_, std::move(offer), std::move(callbacks));
+  MediaThread* owner = nullptr;
+  ThreadSelector::Assignment assignment;
+  if (!offer.affinity_key.empty() && !directory_.is_steering_full) {
+    assignment = selector_.AssignConnection(offer.affinity_key);
+    owner = &threads_[assignment.thread_index];
+  }
+  return std::make_unique<ConnectionProxy>(main_loop_, directory_, std::move(offer), std::move(callbacks),
+                                           owner, std::move(assignment.registration));
 }
 
 }  // namespace ronde

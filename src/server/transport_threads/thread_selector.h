@@ -1,0 +1,30 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/lifetime.h"
+
+namespace ronde {
+
+// Keeps the connections of a call on one thread, and spreads those of a large call over all.
+class ThreadSelector {
+ public:
+  struct Assignment {
+    int thread_index = 0;
+    // Counts the connection. It must not outlive the selector.
+    Registration registration;
+  };
+
+  explicit ThreadSelector(int thread_count) : connection_counts_(thread_count) {}
+
+  Assignment AssignConnection(const std::string& affinity_key);
+
+ private:
+  std::vector<int> connection_counts_;
+  // By affinity key and thread index, without zeros.
+  std::map<std::pair<std::string, int>, int> group_sizes_;
+};
+
+}  // namespace ronde
