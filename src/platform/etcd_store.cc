@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "platform/etcd_messages.h"
+#include "platform/etcd_grpc_messages.h"
 #include "platform/etcd_watch.h"
 
 namespace ronde {
@@ -38,7 +38,7 @@ EtcdStore::EtcdStore(EventLoop& loop, std::vector<HostAddress> member_addresses,
       member_addresses_(std::move(member_addresses)),
       member_index_(loop.GenerateRandom() % member_addresses_.size()),
       // Makes a member without a leader refuse requests and end watches, instead of leaving them pending.
-      http_client_(loop, {{"Grpc-Metadata-Hasleader", "true"}}, std::move(tls)) {}
+      http_client_(loop, {{"hasleader", "true"}}, std::move(tls), HttpClient::Protocol::kGrpc) {}
 
 void EtcdStore::ExecuteTransaction(MetadataTransaction transaction, Callback callback) {
   SendRequest(MakeTransactionRequest(transaction), transaction.writes.empty(),

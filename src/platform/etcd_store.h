@@ -11,7 +11,7 @@ namespace ronde {
 
 class EtcdWatch;
 
-// The MetadataStore of an etcd cluster, through its v3 JSON gateway. It uses one member until that fails
+// The MetadataStore of an etcd cluster, through its v3 gRPC API. It uses one member until that fails
 // or is slow. A transaction with writes is retried only if it cannot have been applied: a second attempt
 // could otherwise report failed conditions for a transaction that succeeded.
 class EtcdStore final : public BatchMetadataStore {

@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "base/io/backoff.h"
-#include "platform/etcd_messages.h"
+#include "platform/etcd_grpc_messages.h"
 
 namespace ronde {
 namespace {
@@ -72,7 +72,7 @@ void EtcdWatch::OpenStream() {
   member_index_ = store_.member_index_;
   stream_ = store_.http_client_.StreamResponse(
       store_.member_addresses_[member_index_], MakeWatchRequest(prefix_, revision_ + 1),
-      [this](std::string_view data) { HandleData(data); },
+      [this](std::string_view message) { HandleMessage(message); },
       [this] { Restart("the connection closed", true); });
   StartProbes();
 }
@@ -87,25 +87,16 @@ void EtcdWatch::HandleIdleChange() {
   if (!store_.is_idle_) ProbeMember();
 }
 
-void EtcdWatch::HandleData(std::string_view data) {
-  incomplete_line_ += data;
-  if (data.find('\n') == std::string_view::npos) return;
-  const std::string lines = std::exchange(incomplete_line_, {});
-  incomplete_line_ = lines.substr(lines.rfind('\n') + 1);
-  std::vector<MetadataChanges> all_changes;
-  for (size_t start = 0, end = 0; (end = lines.find('\n', start)) != std::string::npos; start = end + 1) {
-    Result<std::vector<MetadataChanges>> changes =
-        ParseWatchResponse(std::string_view(lines).substr(start, end - start));
-    if (!changes) return Restart(changes.GetError().message, changes.GetError().code != ErrorCode::kNotFound);
-    for (MetadataChanges& change : *changes) {
-      // etcd before 3.4.36 omits a deletion at the compacted revision, and reports no error.
-      if (IsWholeKeyspace() && change.revision != revision_ + 1 + std::ssize(all_changes))
-        return Restart("a revision is missing", false);
-      all_changes.push_back(std::move(change));
-    }
+void EtcdWatch::HandleMessage(std::string_view message) {
+  const Result<std::vector<MetadataChanges>> changes = ParseWatchResponse(message);
+  if (!changes) return Restart(changes.GetError().message, changes.GetError().code != ErrorCode::kNotFound);
+  for (Revision expected_revision = revision_; const MetadataChanges& change : *changes) {
+    // etcd before 3.4.36 omits a deletion at the compacted revision, and reports no error.
+    if (IsWholeKeyspace() && change.revision != ++expected_revision)
+      return Restart("a revision is missing", false);
   }
-  std::ranges::for_each(all_changes,
-                        guard_.Bind([this](const MetadataChanges& changes) { DeliverChanges(changes); }));
+  std::ranges::for_each(*changes,
+                        guard_.Bind([this](const MetadataChanges& change) { DeliverChanges(change); }));
 }
 
 void EtcdWatch::DeliverChanges(const MetadataChanges& changes) {
@@ -163,7 +154,6 @@ void EtcdWatch::Restart(std::string_view reason, bool can_resume) {
   is_probe_pending_ = false;
   ++restart_count_;
   stream_ = {};
-  incomplete_line_.clear();
   probe_timer_.Stop();
   stall_timer_.Stop();
   store_.AvoidMember(member_index_);

@@ -24,7 +24,7 @@ class EtcdWatch {
   void ReadPage();
   void HandlePage(Result<MetadataResponse> response);
   void OpenStream();
-  void HandleData(std::string_view data);
+  void HandleMessage(std::string_view message);
   // The callback may destroy this watch.
   void DeliverChanges(const MetadataChanges& changes);
   void StartProbes();
@@ -45,7 +45,6 @@ class EtcdWatch {
   Timestamp next_listing_time_;
   bool is_probe_pending_ = false;
   int restart_count_ = 0;  // Since the last answered probe.
-  std::string incomplete_line_;
   Registration stream_;
   Timer connect_timer_;
   Timer probe_timer_;

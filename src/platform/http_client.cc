@@ -4,6 +4,7 @@
 
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
+#include <boost/asio/write.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/core/tcp_stream.hpp>
 #include <boost/beast/http/read.hpp>
@@ -11,6 +12,7 @@
 #include <boost/beast/http/write.hpp>
 #include <optional>
 
+#include "platform/grpc_session.h"
 #include "platform/network_stream.h"
 #include "platform/network_thread.h"
 
@@ -28,48 +30,56 @@ constexpr size_t kMaxIdleConnectionsPerServer = 32;
 // Below the time after which HttpServer closes an idle connection.
 constexpr TimeDelta kMaxIdleTime = 30s;
 
+struct Connection {
+  std::unique_ptr<NetworkStream> stream;
+  std::unique_ptr<GrpcSession> grpc_session;  // Null with HTTP/1.1.
+};
+
 }  // namespace
 
 // Used on the network thread.
 class HttpClient::ConnectionPool {
  public:
-  ConnectionPool(std::map<std::string, std::string> headers, std::optional<TlsClient> tls)
-      : headers_(std::move(headers)), tls_(std::move(tls)) {}
+  ConnectionPool(std::map<std::string, std::string> headers, std::optional<TlsClient> tls, Protocol protocol)
+      : headers_(std::move(headers)), tls_(std::move(tls)), protocol_(protocol) {}
 
+  bool UsesGrpc() const { return protocol_ == Protocol::kGrpc; }
   const std::map<std::string, std::string>& GetHeaders() const { return headers_; }
   const std::optional<TlsClient>& GetTls() const { return tls_; }
 
-  std::unique_ptr<NetworkStream> TakeConnection(const HostAddress& server) {
+  Connection TakeConnection(const HostAddress& server) {
     std::vector<IdleConnection>& connections = idle_connections_[server];
     while (!connections.empty()) {
       IdleConnection connection = std::move(connections.back());
       connections.pop_back();
       // A request on a connection that the server has closed would have an unknown outcome.
-      // An unused one may have unread TLS session tickets.
-      pollfd descriptor{connection.stream->next_layer().socket().native_handle(),
-                        static_cast<int16_t>(connection.is_used ? POLLRDHUP | POLLIN : POLLRDHUP), 0};
+      // An unused one may have unread TLS session tickets, and HTTP/2 has frames between responses.
+      pollfd descriptor{
+          connection.stream->next_layer().socket().native_handle(),
+          static_cast<int16_t>(connection.is_used && !UsesGrpc() ? POLLRDHUP | POLLIN : POLLRDHUP), 0};
       const bool is_open = poll(&descriptor, 1, 0) == 0;
-      if (is_open && ReadMonotonicClock() < connection.expiry_time) return std::move(connection.stream);
+      if (is_open && ReadMonotonicClock() < connection.expiry_time)
+        return {std::move(connection.stream), std::move(connection.grpc_session)};
     }
-    return nullptr;
+    return {};
   }
 
-  void ReturnConnection(const HostAddress& server, std::unique_ptr<NetworkStream> stream, bool is_used) {
+  void ReturnConnection(const HostAddress& server, Connection connection, bool is_used) {
     std::vector<IdleConnection>& connections = idle_connections_[server];
     if (connections.size() < kMaxIdleConnectionsPerServer) {
-      connections.push_back({std::move(stream), ReadMonotonicClock() + kMaxIdleTime, is_used});
+      connections.push_back({std::move(connection), ReadMonotonicClock() + kMaxIdleTime, is_used});
     }
   }
 
  private:
-  struct IdleConnection {
-    std::unique_ptr<NetworkStream> stream;
+  struct IdleConnection : Connection {
     Timestamp expiry_time;
     bool is_used = false;
   };
 
   const std::map<std::string, std::string> headers_;
   const std::optional<TlsClient> tls_;
+  const Protocol protocol_;
   std::map<HostAddress, std::vector<IdleConnection>> idle_connections_;
 };
 
@@ -107,7 +117,9 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
 
   void Start(std::optional<TimeDelta> timeout) {
     if (timeout) deadline_ = asio::steady_timer::clock_type::now() + *timeout;
-    stream_ = pool_->TakeConnection(server_);
+    Connection connection = pool_->TakeConnection(server_);
+    stream_ = std::move(connection.stream);
+    grpc_session_ = std::move(connection.grpc_session);
     const bool is_connected = stream_ != nullptr;
     if (!is_connected)
       stream_ = std::make_unique<NetworkStream>(beast::tcp_stream(loop_.GetNetworkThread().GetContext()));
@@ -159,10 +171,12 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
     StartGraceTimer();
     const std::optional<TlsClient>& tls = pool_->GetTls();
     if (!tls) return WriteRequest();
-    stream_->ConnectTls(*tls->context, tls->host_name.empty() ? server_.host : tls->host_name,
-                        [self = shared_from_this()](beast::error_code tls_error) {
-                          tls_error || self->is_reported_ ? self->Finish(tls_error) : self->WriteRequest();
-                        });
+    stream_->ConnectTls(
+        *tls->context, tls->host_name.empty() ? server_.host : tls->host_name,
+        [self = shared_from_this()](beast::error_code tls_error) {
+          tls_error || self->is_reported_ ? self->Finish(tls_error) : self->WriteRequest();
+        },
+        pool_->UsesGrpc());
   }
 
   // From here on, the timeout only reports a failure, and the stream's later expiry closes the connection.
@@ -177,6 +191,7 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
 
   void WriteRequest() {
     was_sent_ = true;
+    if (pool_->UsesGrpc()) return StartGrpcCall();
     http::async_write(*stream_, request_, [self = shared_from_this()](beast::error_code error, size_t) {
       error ? self->Finish(error) : self->ReadResponse();
     });
@@ -193,10 +208,54 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
         });
   }
 
+  void StartGrpcCall() {
+    if (!grpc_session_) grpc_session_ = std::make_unique<GrpcSession>();
+    grpc_session_->StartCall(pool_->GetTls().has_value(), request_[http::field::host], request_.target(),
+                             pool_->GetHeaders(), request_.body());
+    ContinueGrpcCall();
+  }
+
+  // HTTP/2's flow control keeps a write from waiting for a server that waits for a read.
+  void ContinueGrpcCall() {
+    grpc_output_ = grpc_session_->TakeOutput();
+    if (!grpc_output_.empty()) {
+      return asio::async_write(*stream_, asio::buffer(grpc_output_),
+                               [self = shared_from_this()](beast::error_code error, size_t) {
+                                 error ? self->Finish(error) : self->ContinueGrpcCall();
+                               });
+    }
+    const asio::mutable_buffer input = buffer_.prepare(kReadBufferSize);
+    stream_->async_read_some(input, [self = shared_from_this(), input](beast::error_code error, size_t size) {
+      error ? self->Finish(error) : self->HandleGrpcInput({static_cast<const char*>(input.data()), size});
+    });
+  }
+
+  void HandleGrpcInput(std::string_view input) {
+    if (!grpc_session_->HandleInput(input, kMaxResponseSize))
+      return Finish(make_error_code(boost::system::errc::protocol_error));
+    while (on_data_) {
+      std::optional<std::string> message = grpc_session_->TakeMessage();
+      if (!message) break;
+      loop_.PostTask([on_data = on_data_, message = *std::move(message)] { on_data(message); });
+    }
+    if (!grpc_session_->HasCallEnded()) return ContinueGrpcCall();
+    if (grpc_session_->WasCallRefused()) {
+      was_sent_ = false;
+      return Finish(asio::error::connection_refused);
+    }
+    grpc_response_ = grpc_session_->TakeResponse();
+    Finish({});
+  }
+
+  bool IsConnectionReusable() const {
+    if (grpc_session_) return grpc_session_->IsReusable();
+    return !was_sent_ || (parser_.keep_alive() && buffer_.size() == 0);
+  }
+
   void Finish(beast::error_code error) {
     timeout_timer_.reset();
-    if (!error && (!was_sent_ || (parser_.keep_alive() && buffer_.size() == 0)))
-      pool_->ReturnConnection(server_, std::move(stream_), was_sent_);
+    if (!error && IsConnectionReusable())
+      pool_->ReturnConnection(server_, {std::move(stream_), std::move(grpc_session_)}, was_sent_);
     ReportResult(error);
     if (on_end_) loop_.PostTask(std::bind_front(std::exchange(on_end_, nullptr), !error));
   }
@@ -206,9 +265,10 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
     http::response<http::string_body>& response = parser_.get();
     Result<HttpResponse> result =
         error ? Result<HttpResponse>(MakeNetworkError("HTTP request to", server_.ToString(), error))
-              : HttpResponse{.status = static_cast<int>(response.result_int()),
-                             .content_type = response[http::field::content_type],
-                             .body = std::move(response.body())};
+        : grpc_response_ ? *std::move(grpc_response_)
+                         : HttpResponse{.status = static_cast<int>(response.result_int()),
+                                        .content_type = response[http::field::content_type],
+                                        .body = std::move(response.body())};
     // The callback moves to the loop's thread, so that its captures are destroyed there.
     loop_.PostTask([callback = std::move(callback_), result = std::move(result),
                     was_sent = was_sent_]() mutable { callback(std::move(result), was_sent); });
@@ -220,6 +280,9 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
   Callback callback_;
   const DataCallback on_data_;
   std::unique_ptr<NetworkStream> stream_;  // Null before the start, and once it is back in the pool.
+  std::unique_ptr<GrpcSession> grpc_session_;
+  std::string grpc_output_;
+  std::optional<HttpResponse> grpc_response_;
   beast::flat_buffer buffer_;
   http::request<http::string_body> request_;
   http::response_parser<http::string_body> parser_;
@@ -233,8 +296,8 @@ class HttpClient::Exchange : public std::enable_shared_from_this<Exchange> {
 };
 
 HttpClient::HttpClient(EventLoop& loop, std::map<std::string, std::string> headers,
-                       std::optional<TlsClient> tls)
-    : loop_(loop), pool_(std::make_shared<ConnectionPool>(std::move(headers), std::move(tls))) {}
+                       std::optional<TlsClient> tls, Protocol protocol)
+    : loop_(loop), pool_(std::make_shared<ConnectionPool>(std::move(headers), std::move(tls), protocol)) {}
 
 HttpClient::~HttpClient() = default;
 

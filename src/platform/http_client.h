@@ -12,16 +12,19 @@
 
 namespace ronde {
 
-// An HTTP/1.1 client that reuses connections, and resolves a DNS name for each new one.
+// An HTTP/1.1 or gRPC client that reuses connections, and resolves a DNS name for each new one.
 // Callbacks run on the loop's thread while the client exists.
 class HttpClient {
  public:
   // If `was_sent` is false, the server cannot have received the request, so any request may be retried.
   using Callback = std::function<void(Result<HttpResponse> response, bool was_sent)>;
 
+  // With gRPC, a request's target names the method, and its body is the message. See `GrpcSession`.
+  enum class Protocol : uint8_t { kHttp1, kGrpc };
+
   // `headers` are added to each request. With `tls`, all requests use HTTPS.
   explicit HttpClient(EventLoop& loop, std::map<std::string, std::string> headers = {},
-                      std::optional<TlsClient> tls = {});
+                      std::optional<TlsClient> tls = {}, Protocol protocol = Protocol::kHttp1);
   ~HttpClient();
 
   void SendRequest(const HostAddress& server, HttpRequest request, TimeDelta timeout, Callback callback);
@@ -36,7 +39,8 @@ class HttpClient {
   Result<HttpResponse> SendRequestAndWait(const HostAddress& server, HttpRequest request, TimeDelta timeout,
                                           bool* was_sent = nullptr);
 
-  // Passes the body of an open-ended response to `on_data` as it arrives, and then calls `on_end`.
+  // Passes the body of an open-ended response to `on_data` as it arrives, with gRPC one message at a time,
+  // and then calls `on_end`.
   Registration StreamResponse(const HostAddress& server, HttpRequest request,
                               std::function<void(std::string_view)> on_data, std::function<void()> on_end);
 

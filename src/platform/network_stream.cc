@@ -29,8 +29,12 @@ void NetworkStream::AcceptTls(asio::ssl::context& context, std::function<void(be
 }
 
 void NetworkStream::ConnectTls(asio::ssl::context& context, const std::string& host,
-                               std::function<void(beast::error_code)> callback) {
+                               std::function<void(beast::error_code)> callback, bool offers_http2) {
   auto& tls = layers_->tls.emplace(layers_->tcp, context);
+  constexpr std::array<uint8_t, 3> kHttp2Protocols = {2, 'h', '2'};
+  if (offers_http2)
+    RONDE_CHECK(SSL_set_alpn_protos(tls.native_handle(), kHttp2Protocols.data(), kHttp2Protocols.size()) ==
+                0);
   if (X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(tls.native_handle()), host.c_str()) != 1) {
     RONDE_CHECK(SSL_set1_host(tls.native_handle(), host.c_str()) == 1);
     SSL_set_tlsext_host_name(tls.native_handle(), host.c_str());

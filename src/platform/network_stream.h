@@ -30,7 +30,7 @@ class NetworkStream {
   void AcceptTls(boost::asio::ssl::context& context, std::function<void(boost::beast::error_code)> callback);
   // Runs the client's handshake. The server's certificate must name `host`, an IP address or a DNS name.
   void ConnectTls(boost::asio::ssl::context& context, const std::string& host,
-                  std::function<void(boost::beast::error_code)> callback);
+                  std::function<void(boost::beast::error_code)> callback, bool offers_http2 = false);
 
   // Keeps `object` for as long as the connection.
   void AttachObject(std::shared_ptr<const void> object);

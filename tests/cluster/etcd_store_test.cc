@@ -2,8 +2,9 @@
 #include <csignal>
 #include <set>
 
-#include "platform/http_server.h"
+#include "platform/etcd_grpc_messages.h"
 #include "tests/cluster/etcd_cluster_test_support.h"
+#include "tests/cluster/stalled_member_test_support.h"
 
 namespace ronde::tools {
 namespace {
@@ -52,6 +53,16 @@ TEST_F(EtcdStoreTest, BothSidesRequireACertificateOfTheAuthority) {
   EXPECT_FALSE(is_served(address, TlsClient{tls->context, "other.example"}));
   EXPECT_TRUE(is_served(layout.etcd_peer_addresses[0], load_tls("etcd-tls", "etcd-tls/127.0.0.1")));
   EXPECT_FALSE(is_served(layout.etcd_peer_addresses[0], tls));
+}
+
+TEST_F(EtcdStoreTest, TransfersValuesThatExceedTheInitialWindow) {
+  const std::string value(1 << 20, 'v');
+  std::string watched_value;
+  const Registration watch = store.WatchPrefix("large", [&](const MetadataChanges& changes) {
+    for (const MetadataEntry& entry : changes.updated) watched_value = entry.value;
+  });
+  WriteWithRetries({"large", value});
+  EXPECT_TRUE(loop.RunUntil([&] { return watched_value == value; }, kTimeout));
 }
 
 TEST_F(EtcdStoreTest, PagesThroughPrefix) {
@@ -155,40 +166,12 @@ TEST_F(EtcdStoreTest, SnapshotOfManyKeysIsCompleteAndWatchResumesWithoutAnother)
   }
 }
 
-// Passes requests on to a member, but never answers a watch.
-struct StalledMember : HttpService {
-  StalledMember(HttpClient& http_client, const SocketAddress& member)
-      : client(http_client), address(member) {}
-
-  void HandleRequest(HttpRequest request, HttpResponder responder) override {
-    if (request.target == "/v3/watch") ++watch_count;
-    if (request.target == "/v3/watch" || (is_disk_stalled && request.target != "/version"))
-      return held_responders.push_back(std::move(responder));
-    client.SendRequest(address, {.method = request.method, .target = request.target, .body = request.body},
-                       1s, [responder](const Result<HttpResponse>& response, bool) {
-                         responder(response ? *response : HttpResponse{.status = 503});
-                       });
-  }
-  void AcceptWebSocket(std::string_view, std::unique_ptr<WebSocket>) override {}
-
-  HttpClient& client;
-  const SocketAddress address;
-  bool is_disk_stalled = false;
-  int watch_count = 0;
-  std::vector<HttpResponder> held_responders;
-};
-
 TEST_F(EtcdStoreTest, WatchLeavesMemberWhoseStreamOrDiskStalls) {
   for (const bool is_disk_stalled : {false, true}) {
-    HttpClient client(loop, {}, tls);
     std::deque<StalledMember> relays;
-    std::vector<std::unique_ptr<HttpServer>> servers;
     std::vector<HostAddress> addresses;
-    for (const SocketAddress& member : layout.etcd_client_addresses) {
-      servers.push_back(*HttpServer::Start(loop, *SocketAddress::Parse("127.0.0.1:0"),
-                                           relays.emplace_back(client, member)));
-      addresses.emplace_back("localhost", servers.back()->GetLocalAddress().port);
-    }
+    for (const SocketAddress& member : layout.etcd_client_addresses)
+      addresses.push_back(relays.emplace_back(loop, member, tls).GetAddress());
     EtcdStore relayed_store(loop, addresses, std::nullopt);
     relayed_store.SetIdle(true);
     Revision watched_revision = 0;
@@ -204,12 +187,9 @@ TEST_F(EtcdStoreTest, WatchLeavesMemberWhoseStreamOrDiskStalls) {
 }
 
 TEST_F(EtcdStoreTest, SendsFewExtraAttemptsWhileAllMembersAreSlow) {
-  HttpClient client(loop, {}, tls);
-  StalledMember relay(client, layout.etcd_client_addresses.front());
+  StalledMember relay(loop, layout.etcd_client_addresses.front(), tls);
   relay.is_disk_stalled = true;
-  const std::unique_ptr<HttpServer> server =
-      *HttpServer::Start(loop, *SocketAddress::Parse("127.0.0.1:0"), relay);
-  const HostAddress address("localhost", server->GetLocalAddress().port);
+  const HostAddress address = relay.GetAddress();
   EtcdStore relayed_store(loop, {address, address, address}, std::nullopt);
   constexpr int kReadCount = 10;
   int failure_count = 0;
@@ -219,11 +199,12 @@ TEST_F(EtcdStoreTest, SendsFewExtraAttemptsWhileAllMembersAreSlow) {
     });
   }
   ASSERT_TRUE(loop.RunUntil([&] { return failure_count == kReadCount; }, kTimeout));
-  EXPECT_LE(relay.held_responders.size(), kReadCount + 2) << "without a limit, each read has four attempts";
+  EXPECT_GT(relay.held_call_count, 0);
+  EXPECT_LE(relay.held_call_count, kReadCount + 2) << "without a limit, each read has four attempts";
 }
 
 TEST_F(EtcdStoreTest, ConnectionOutlivesTheTimeoutOfItsRequest) {
-  HttpClient client(loop, {}, tls);
+  HttpClient client(loop, {}, tls, HttpClient::Protocol::kGrpc);
   // Returns whether a request to a stopped member was sent, once the member has continued and answered.
   const auto send_to_stopped_member = [&] {
     std::optional<bool> was_sent;
@@ -231,7 +212,7 @@ TEST_F(EtcdStoreTest, ConnectionOutlivesTheTimeoutOfItsRequest) {
     members[0].SendSignal(SIGSTOP);
     loop.RunUntil([] { return false; }, 200ms);
     client.SendRequestWithGracePeriod(
-        member_addresses[0], {"GET", "/version"}, 500ms, kTimeout,
+        member_addresses[0], MakeRangeRequest({"key"}, 0), 500ms, kTimeout,
         [&](const Result<HttpResponse>&, bool was_request_sent) { was_sent = was_request_sent; },
         [&](bool was_request_answered) { was_answered = was_request_answered; });
     EXPECT_TRUE(loop.RunUntil([&] { return was_sent.has_value(); }, kTimeout));
