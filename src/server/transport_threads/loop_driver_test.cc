@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <future>
 #include <numeric>
 
 namespace ronde {
@@ -59,12 +60,28 @@ TEST_F(LoopDriverTest, RunsTimersThatEitherThreadStarted) {
   }
 }
 
+TEST_F(LoopDriverTest, SelfDrivenLoopRunsItsTimersWithoutTheMainLoop) {
+  std::promise<void> expiry;
+  loop_.PostTask([&] { loop_.ScheduleTask(loop_.GetNow() + 20ms, [&] { expiry.set_value(); }); });
+  driver_.SetSelfDriven(true);
+  EXPECT_EQ(expiry.get_future().wait_for(kTimeout), std::future_status::ready);
+  EXPECT_NE(RunTask(0us), std::this_thread::get_id());
+  driver_.SetSelfDriven(false);
+  // The thread returns the loop some time after its last task.
+  for (const Timestamp deadline = main_loop_.GetNow() + kTimeout;
+       RunTask(0us) != std::this_thread::get_id();) {
+    ASSERT_LT(main_loop_.GetNow(), deadline);
+    std::this_thread::sleep_for(1ms);
+  }
+}
+
 TEST_F(LoopDriverTest, RunsEveryTaskInOrderWhileTheLoopChangesThreads) {
   std::vector<int> expected_indexes(20'000);
   std::iota(expected_indexes.begin(), expected_indexes.end(), 0);
   std::vector<int> actual_indexes;
   for (const int index : expected_indexes) {
     loop_.PostTask([&actual_indexes, index] { actual_indexes.push_back(index); });
+    driver_.SetSelfDriven(index % 700 < 200);
     driver_.AddQueuedCost(index % 50 == 0 ? kHighCost : 0us);
     driver_.RunPostedTasks();
   }

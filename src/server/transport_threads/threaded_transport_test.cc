@@ -79,6 +79,11 @@ void BlockMediaThread(TimeDelta duration) {
   loop.RunUntil([&] { return has_returned.load(); }, kTimeout);
 }
 
+void BlockPeriodically(Scheduler& scheduler) {
+  std::this_thread::sleep_for(5ms);
+  scheduler.ScheduleTask(ReadMonotonicClock() + 5ms, [&scheduler] { BlockPeriodically(scheduler); });
+}
+
 TEST(ThreadedTransportDeathTest, AbortsWithinFailoverDeadlineIfMediaThreadHangs) {
   EXPECT_DEATH(BlockMediaThread(kFailoverDeadline), "is_media_thread_hung");
 }
@@ -103,13 +108,15 @@ class ThreadedTransportTest : public testing::Test {
                             {{MediaKind::kVideo, TrackDirection::kSend, {Codec::kVp8}},
                              {MediaKind::kVideo, TrackDirection::kReceive, {Codec::kVp8}}});
     AnsweredOffer answered = *transport_->AnswerOffer(offer.GetSdp());
+    answered.affinity_key = affinity_key_;
     DatagramSocket& socket = client.other_socket ? *client.other_socket : client.socket;
     client.connection = *offer.AcceptAnswer(answered.answer_sdp, socket, client_counters_, {},
                                             {.on_frame = [&client](const ReceivedFrame& received) {
                                               client.echoed_payloads.push_back(received.frame->payload);
                                             }});
     client.server_connection = transport_->CreateConnection(
-        std::move(answered), {.on_frame = [&client](const ReceivedFrame& received) {
+        std::move(answered), {.on_frame = [this, &client](const ReceivedFrame& received) {
+          routing_threads_.insert(std::this_thread::get_id());
           client.server_connection->SendFrame(kSlotTrack, 0, received.frame, received.rtp_timestamp);
         }});
     return client;
@@ -146,13 +153,26 @@ class ThreadedTransportTest : public testing::Test {
     }
   }
 
+  // Returns whether the clients' datagrams have come to reach their own threads.
+  bool WaitUntilNothingIsForwarded() {
+    for (const Timestamp deadline = loop_.GetNow() + kTimeout; !HasFailure() && loop_.GetNow() < deadline;) {
+      const uint64_t forwarded_count = counters_.GetCounter("media_thread_forwarded_datagrams");
+      // The threads report their counters twice in this time.
+      ExpectEcho(15);
+      if (counters_.GetCounter("media_thread_forwarded_datagrams") == forwarded_count) return true;
+    }
+    return false;
+  }
+
+  std::string affinity_key_;
+  std::set<std::thread::id> routing_threads_;
   EventLoop loop_;
   Counters counters_;
   Counters client_counters_;
   PortReservations reservations_;
   // Free for both UDP and TCP.
   const SocketAddress address_ = *reservations_.ReserveFreeAddress(18000);
-  std::unique_ptr<WebRtcTransport> transport_ =
+  std::unique_ptr<ThreadedTransport> transport_ =
       *ThreadedTransport::Start(loop_, counters_, {{address_}}, kThreadCount);
   DtlsContext client_context_;
   std::vector<std::unique_ptr<Client>> clients_;
@@ -169,9 +189,38 @@ TEST_F(ThreadedTransportTest, FollowsClientsWhoseNewAddressesReachOtherThreads) 
       loop_.RunUntil([&] { return counters_.GetCounter("media_thread_forwarded_datagrams") > 0; }, kTimeout));
 }
 
+TEST_F(ThreadedTransportTest, SteersClientsOfOneCallToOneThread) {
+  affinity_key_ = "call";
+  for (int index = 0; index < 8; ++index) AddClient();
+  ASSERT_TRUE(WaitUntilConnected());
+  EXPECT_TRUE(WaitUntilNothingIsForwarded());
+  for (const auto& client : clients_) client->socket.ChangeMapping(address_);
+  EXPECT_TRUE(WaitUntilNothingIsForwarded());
+  const auto has_sent = [](const EventLoop* loop) {
+    return loop->GetMeter().sent_message_count.GetValue() > 0;
+  };
+  const std::vector<const EventLoop*> loops = transport_->ListEventLoops();
+  // The first is the main loop, which runs the clients.
+  EXPECT_EQ(std::count_if(loops.begin() + 1, loops.end(), has_sent), 1);
+}
+
+TEST_F(ThreadedTransportTest, BusyThreadsRouteTheirOwnFrames) {
+  // Each thread is then half busy.
+  for (RtpLoop* loop : transport_->ListRtpLoops())
+    loop->PostTask([loop] { BlockPeriodically(loop->GetScheduler()); });
+  for (int index = 0; index < 4; ++index) AddClient();
+  ASSERT_TRUE(WaitUntilConnected());
+  for (const Timestamp deadline = loop_.GetNow() + kTimeout; routing_threads_.empty();) {
+    ASSERT_LT(loop_.GetNow(), deadline);
+    ExpectEcho(15);
+    routing_threads_.erase(std::this_thread::get_id());
+  }
+}
+
 TEST_F(ThreadedTransportTest, ConnectionsEndAtAnyStageWithoutDisturbingOthers) {
   AddClient();
   for (int index = 0; index < 40; ++index) {
+    affinity_key_ = index % 2 == 0 ? "call" : "";
     AddClient();
     loop_.RunUntil(nullptr, 250us * index);
     clients_.pop_back();
@@ -195,6 +244,7 @@ TEST_F(ThreadedTransportTest, MovesTcpConnectionsToThreadOfTheirPeerConnection) 
 TEST_F(ThreadedTransportTest, TcpConnectionsEndAtAnyStageWithoutDisturbingOthers) {
   AddClient(std::make_unique<TcpTestClient>(loop_, address_));
   for (int index = 0; index < 40; ++index) {
+    affinity_key_ = index % 2 == 0 ? "call" : "";
     AddClient(std::make_unique<TcpTestClient>(loop_, address_));
     loop_.RunUntil(nullptr, 250us * index);
     clients_.pop_back();
