@@ -75,11 +75,7 @@ Timestamp EventLoop::RunOnce(bool handles_input) {
   RONDE_CHECK(!std::exchange(is_running_, true));
   UpdateNow();
   const Timestamp start_time = now_;
-  if (handles_input) {
-    HandleInput(now_, /*may_sleep=*/false);
-    // A flush may post tasks to this loop, whose output can then share messages with that of earlier ones.
-    RunLateFlushCallbacks();
-  }
+  if (handles_input) HandleInput(now_, /*may_sleep=*/false);
   RunPostedTasks();
   RunDueTasks();
   RunFlushCallbacks();
@@ -100,21 +96,6 @@ void EventLoop::PostTask(std::function<void()> task) { EnqueueTask(posted_tasks_
 
 void EventLoop::PostBackgroundTask(std::function<void()> task) {
   EnqueueTask(posted_background_tasks_, std::move(task));
-}
-
-bool EventLoop::BorrowForTask(const std::function<void()>& task, TimeDelta timeout) {
-  if (!lock_.TryBorrow(timeout)) return false;
-  UpdateNow();
-  const Timestamp start_time = now_;
-  task();
-  RunLateFlushCallbacks();
-  if (!flush_callbacks_.empty() || GetNextDeadline() < wake_deadline_) {
-    wake_deadline_ = {};
-    PostTask([] {});
-  }
-  meter_.busy_time_us.Add((ReadMonotonicClock() - start_time).count());
-  lock_.Return();
-  return true;
 }
 
 void EventLoop::EnqueueTask(std::vector<std::function<void()>>& queue, std::function<void()> task) {
@@ -177,17 +158,12 @@ void EventLoop::HandleInput(Timestamp wake_deadline, bool may_sleep) {
   last_iteration_duration_ = now_ - iteration_start_time_;
   meter_.iteration_count.Add(1);
   if (may_sleep) meter_.busy_time_us.Add(last_iteration_duration_.count());
-  wake_deadline_ = wake_deadline;
   if (may_sleep && (is_busy_ || polled_descriptor_count_ > 0) && !has_backlog_) {
     const Timestamp wake_time = std::max(GetNextPollTime(), now_);
-    const TimeDelta sleep_duration = wake_time - now_;
-    lock_.Release();
-    std::this_thread::sleep_for(sleep_duration);
-    // The thread has waited for a core meanwhile.
-    const TimeDelta lateness = std::max(ReadMonotonicClock() - wake_time, 0us);
-    lock_.Acquire();
+    std::this_thread::sleep_for(wake_time - now_);
     UpdateNow();
-    meter_.busy_time_us.Add(lateness.count());
+    // The thread has waited for a core meanwhile.
+    meter_.busy_time_us.Add(std::max(now_ - wake_time, 0us).count());
   }
   std::array<epoll_event, kMaxEventCount> events;
   const int event_count = WaitForInput(events, wake_deadline);
@@ -209,11 +185,9 @@ int EventLoop::WaitForInput(std::span<epoll_event> events, Timestamp wake_deadli
   }
   const TimeDelta timeout = should_block ? wake_deadline - now_ : 0us;
   const timespec native_timeout{.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s) / 1ns};
-  if (should_block) lock_.Release();
   const int event_count = epoll_pwait2(epoll_.GetValue(), events.data(), static_cast<int>(events.size()),
                                        &native_timeout, nullptr);
   RONDE_CHECK(event_count >= 0 || errno == EINTR);
-  if (should_block) lock_.Acquire();
   UpdateNow();
   iteration_start_time_ = now_;
   is_busy_ = now_ - wait_start_time < poll_interval_;
@@ -265,14 +239,10 @@ void EventLoop::RunDueTasks() {
 }
 
 void EventLoop::RunFlushCallbacks() {
-  for (const std::function<void()>& callback : flush_callbacks_) callback();
-  flush_callbacks_.clear();
-  RunLateFlushCallbacks();
-}
-
-void EventLoop::RunLateFlushCallbacks() {
-  for (const std::function<void()>& callback : late_flush_callbacks_) callback();
-  late_flush_callbacks_.clear();
+  for (auto* callbacks : {&flush_callbacks_, &late_flush_callbacks_}) {
+    for (const std::function<void()>& callback : *callbacks) callback();
+    callbacks->clear();
+  }
 }
 
 }  // namespace ronde

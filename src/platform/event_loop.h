@@ -13,7 +13,6 @@
 #include "base/io/scheduler.h"
 #include "base/lifetime.h"
 #include "platform/file_descriptor.h"
-#include "platform/loop_lock.h"
 #include "platform/loop_meter.h"
 #include "platform/task_queue.h"
 
@@ -28,7 +27,7 @@ Timestamp ReadMonotonicClock();
 // loop is not woken by input: it handles all input and due tasks once per `poll_interval`. An idle loop
 // blocks until there is work.
 //
-// One thread at a time uses a loop, except for the thread-safe methods. The loop outlives its users.
+// One thread at a time uses a loop, except for `PostTask` and `Stop`. The loop outlives its users.
 class EventLoop final : public Scheduler {
  public:
   // Raising it saves CPU and adds up to the same amount of delay to each hop and timer.
@@ -70,10 +69,6 @@ class EventLoop final : public Scheduler {
   // Like `PostTask`, but ordered only among background tasks, which get a few milliseconds per iteration. For
   // clients' messages, so that a burst of joins does not delay media.
   void PostBackgroundTask(std::function<void()> task);
-  // Runs `task` and the late flushes on the calling thread, as a task of this loop, if the loop's own thread
-  // waits for input within `timeout`. Returns whether it did. Thread-safe.
-  bool BorrowForTask(const std::function<void()>& task, TimeDelta timeout);
-  bool IsBorrowed() const { return lock_.IsBorrowed(); }
 
   // Calls `callback` in each iteration in which `descriptor` is readable. Destroy the registration before
   // closing the descriptor. While a descriptor with `is_polled` is watched, the loop never blocks on input.
@@ -91,6 +86,8 @@ class EventLoop final : public Scheduler {
   }
   // Starts the next iteration without a delay. For a reader that left input unread.
   void SkipNextSleep() { has_backlog_ = true; }
+  TimeDelta GetPollInterval() const { return poll_interval_; }
+  void SetPollInterval(TimeDelta interval) { poll_interval_ = interval; }
   // The time at which a busy loop starts its next iteration, unless the current one takes longer.
   Timestamp GetNextPollTime() const { return iteration_start_time_ + poll_interval_; }
   // Without the wait that followed it.
@@ -120,9 +117,8 @@ class EventLoop final : public Scheduler {
   void RunDueTasks();
   Timestamp GetNextDeadline() { return std::min(tasks_.GetNextDeadline(), urgent_tasks_.GetNextDeadline()); }
   void RunFlushCallbacks();
-  void RunLateFlushCallbacks();
 
-  const TimeDelta poll_interval_;
+  TimeDelta poll_interval_;
   const FileDescriptor epoll_;
   const FileDescriptor wake_event_;
   std::mt19937_64 random_engine_;
@@ -136,7 +132,6 @@ class EventLoop final : public Scheduler {
   Timestamp iteration_start_time_;
   TimeDelta last_iteration_duration_{};
   Timestamp due_time_;  // Tasks with deadlines up to this time run before the thread sleeps.
-  Timestamp wake_deadline_;
   bool is_stopping_ = false;
 
   std::vector<std::shared_ptr<std::function<void()>>> readers_;  // Indexed by descriptor.
@@ -152,8 +147,7 @@ class EventLoop final : public Scheduler {
   std::deque<std::function<void()>> foreground_tasks_;
   std::deque<std::function<void()>> background_tasks_;
 
-  LoopLock lock_;
-  alignas(64) std::mutex mutex_;
+  std::mutex mutex_;
   std::vector<std::function<void()>> posted_background_tasks_;  // Guarded by `mutex_`.
   std::vector<std::function<void()>> posted_tasks_;             // Guarded by `mutex_`.
   bool is_blocked_ = false;                                     // Guarded by `mutex_`.

@@ -24,11 +24,7 @@ class BatchChannel {
   void PostTask(Task&& task) {
     if (batch_.empty()) batch_.reserve(kMaxBatchSize);
     batch_.emplace_back(std::forward<Task>(task));
-    if (!borrows_destination_) {
-      if (batch_.size() >= kMaxBatchSize) return Flush();
-    } else if (batch_.size() % kBorrowedBatchSize == 0 && RunBatch(0us)) {
-      return;
-    }
+    if (batch_.size() == kMaxBatchSize) return Flush();
     if (std::exchange(is_flush_scheduled_, true)) return;
     // `on_posted_` may send the frames to local clients, and the copies for other nodes must not wait for
     // that.
@@ -39,7 +35,7 @@ class BatchChannel {
   }
 
   void Flush() {
-    if (batch_.empty() || (borrows_destination_ && RunBatch(kBorrowTimeout))) return;
+    if (batch_.empty()) return;
     backlog_size_->fetch_add(batch_.size(), std::memory_order_relaxed);
     destination_.PostTask([backlog_size = backlog_size_, batch = std::exchange(batch_, {})]() mutable {
       for (auto& task : batch) std::visit([](auto& callable) { callable(); }, task);
@@ -47,10 +43,6 @@ class BatchChannel {
     });
     if (on_posted_) on_posted_();
   }
-
-  // While set, the source's thread runs the tasks itself if the destination's thread is idle, so that their
-  // data stays in its cache. See `EventLoop::BorrowForTask`.
-  void SetBorrowsDestination(bool borrows_destination) { borrows_destination_ = borrows_destination; }
 
   // True if the destination is so far behind that media should be dropped instead of posted.
   bool IsCongested() const { return backlog_size_->load(std::memory_order_relaxed) > kMaxBacklogSize; }
@@ -60,28 +52,12 @@ class BatchChannel {
   static constexpr size_t kMaxBatchSize = 128;
   // About half a second of work.
   static constexpr size_t kMaxBacklogSize = 50'000;
-  // Other threads wait for such a batch. A lower value moves the destination's lock between cores more often.
-  static constexpr size_t kBorrowedBatchSize = 32;
-  // A higher value spins longer behind a busy destination, and a lower one posts more batches.
-  static constexpr TimeDelta kBorrowTimeout = 300us;
-
-  bool RunBatch(TimeDelta timeout) {
-    // A posted batch must run first.
-    if (backlog_size_->load(std::memory_order_relaxed) > 0) return false;
-    const auto run_tasks = [this] {
-      for (auto& task : batch_) std::visit([](auto& callable) { callable(); }, task);
-      // The tasks may own state of the destination.
-      batch_.clear();
-    };
-    return destination_.BorrowForTask(run_tasks, timeout);
-  }
 
   EventLoop& source_;
   EventLoop& destination_;
   const std::function<void()> on_posted_;
   std::vector<std::variant<FastTask, std::function<void()>>> batch_;
   bool is_flush_scheduled_ = false;
-  bool borrows_destination_ = false;
   const std::shared_ptr<std::atomic<size_t>> backlog_size_ = std::make_shared<std::atomic<size_t>>();
 };
 

@@ -16,7 +16,7 @@ class MediaThread;
 // What the two halves of one connection share. Tasks refer to it by pointer: the last task to the media
 // thread destroys `connection`, and its reply, the last task back, frees the link.
 struct ConnectionLink {
-  // Used in the main loop. Null once the proxy is destroyed.
+  // Used on the main thread. Null once the proxy is destroyed.
   ConnectionProxy* proxy = nullptr;
   // Used on the media thread.
   std::unique_ptr<PeerConnection> connection;
@@ -50,7 +50,7 @@ struct SendFrameTask {
   void operator()() { queue->AddFrame(*connection, std::move(frame)); }
 };
 
-// Runs in the main loop.
+// Runs on the main thread.
 struct ReceiveFrameTask {
   ConnectionLink* link;
   ReceivedFrame frame;

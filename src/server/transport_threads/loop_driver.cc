@@ -13,9 +13,6 @@ constexpr TimeDelta kMaxOverrun = 1ms;
 // Inline work does not cause such an iteration: the main thread has more work of its own than it can do, as
 // in a burst of joins.
 constexpr TimeDelta kOverloadedIterationDuration = 3ms;
-// With more than this queued for all loops, as for a frame of a large call, they run in parallel. A higher
-// value saves wake-ups, and delays the last copy of such a frame. See journal/media_thread_scaling.md.
-constexpr TimeDelta kMaxSerialCost = 1ms;
 // Input is about a quarter of the loops' work, so above this they need more than a core, and inline work
 // would fill each iteration of the main thread, for which every frame waits twice. A lower value costs
 // wake-ups. See journal/media_thread_scaling.md.
@@ -75,13 +72,15 @@ bool LoopDriver::FitsIteration(TimeDelta cost) const {
 
 void LoopDriver::RunPostedTasks() {
   const TimeDelta cost = std::exchange(queued_cost_, {});
-  const bool is_burst = cost >= kMinOffloadedCost && totals_.queued_cost > kMaxSerialCost;
+  // With more than an iteration's work queued for all loops, as for a frame of a large call, they run in
+  // parallel. See journal/media_thread_scaling.md.
+  const bool is_burst = cost >= kMinOffloadedCost && totals_.queued_cost > main_loop_.GetPollInterval();
   totals_.queued_cost -= cost;
   RequestRun(kNeedsTasks, !is_burst && FitsIteration(cost));
 }
 
 void LoopDriver::RequestRun(uint8_t request, bool may_run_inline) {
-  if (state_ == 0 && may_run_inline && !main_loop_.IsBorrowed()) {
+  if (state_ == 0 && may_run_inline) {
     RunLoop(request);
     main_loop_.UpdateNow();
     if (request == kNeedsInput) timer_.Stop();

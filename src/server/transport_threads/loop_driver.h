@@ -16,7 +16,7 @@ namespace ronde {
 // and a burst still uses every thread. Under a lasting load the thread polls the loop by itself. See
 // journal/packet_cost.md and journal/call_affinity.md.
 //
-// It is used in the main loop. Both loops outlive it, and nothing else runs `loop`.
+// It is used on the main thread. Both loops outlive it, and nothing else runs `loop`.
 class LoopDriver {
  public:
   // The sums over the drivers of one main loop.

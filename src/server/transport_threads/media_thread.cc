@@ -55,12 +55,6 @@ void MediaThread::Stop() {
   } while (loop_.HasWaitingTasks());
 }
 
-void MediaThread::SetSelfDriven(bool is_self_driven) {
-  if (is_self_driven == IsSelfDriven()) return;
-  driver_->SetSelfDriven(is_self_driven);
-  PostTask([this, is_self_driven] { to_main_.SetBorrowsDestination(is_self_driven); });
-}
-
 void MediaThread::UpdateSteering() {
   PostTask([this] {
     ConnectionDirectory& directory = environment_.directory;

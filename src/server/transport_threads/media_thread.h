@@ -12,7 +12,7 @@ namespace ronde {
 
 // An event loop that runs ICE, DTLS, SRTP and RTP for the clients whose datagrams reach its socket, and the
 // thread that runs the loop when the main thread has no time for it (see LoopDriver). "On the media thread"
-// means in that loop. The public methods are called in the main loop.
+// means in that loop. The public methods are called on the main thread.
 class MediaThread final : public RtpLoop {
  public:
   // The referenced objects outlive the thread.
@@ -34,10 +34,8 @@ class MediaThread final : public RtpLoop {
   // Threads pass datagrams to each other, so all must be stopped before any is destroyed.
   void Stop();
 
-  void SetAffinity(const cpu_set_t& cores) { driver_->SetAffinity(cores); }
-  // A self-driven thread also routes the frames that it receives, whenever the main loop is free.
-  void SetSelfDriven(bool is_self_driven);
-  bool IsSelfDriven() const { return driver_->IsSelfDriven(); }
+  // Valid between `Start` and `Stop`.
+  LoopDriver& GetDriver() { return *driver_; }
   // Passes `ConnectionDirectory::steered_addresses` to the kernel, for all threads.
   void UpdateSteering();
 

@@ -18,6 +18,10 @@ constexpr double kMinSelfDrivenLoad = 0.15;
 constexpr double kMinSelfDrivenTotalLoad = 1.1;
 // It continues down to this part of them.
 constexpr double kSelfDrivenHysteresis = 0.8;
+// A frame of a call with this many local clients takes long to send, and often crosses two nodes. So the main
+// loop then polls more often, for about 0.05 core. See journal/call_affinity.md.
+constexpr int kMinLargeCallSize = 24;
+constexpr TimeDelta kLargeCallPollInterval = 600us;
 
 }  // namespace
 
@@ -53,15 +57,18 @@ void ThreadedTransport::PartitionCores() {
   const auto thread_count = static_cast<int>(threads_.size());
   // The last part is left free for the main thread.
   for (int index = 0; index < thread_count; ++index)
-    threads_[index].SetAffinity(SelectCorePart(cores, index, thread_count + 1));
+    threads_[index].GetDriver().SetAffinity(SelectCorePart(cores, index, thread_count + 1));
 }
 
 void ThreadedTransport::RunTick() {
   if (directory_.has_steering_changed.exchange(false)) threads_.front().UpdateSteering();
-  SelectSelfDrivenThreads();
+  main_loop_.SetPollInterval(selector_.GetMaxCallSize() >= kMinLargeCallSize
+                                 ? kLargeCallPollInterval
+                                 : EventLoop::kDefaultPollInterval);
+  ApplyThreadLoads();
 }
 
-void ThreadedTransport::SelectSelfDrivenThreads() {
+void ThreadedTransport::ApplyThreadLoads() {
   const Timestamp now = main_loop_.GetNow();
   const double seconds = ToSeconds(std::max(now - std::exchange(tick_time_, now), kTickInterval));
   std::vector<double> loads(threads_.size());
@@ -70,10 +77,12 @@ void ThreadedTransport::SelectSelfDrivenThreads() {
     loads[index] = ToSeconds(busy_time - std::exchange(busy_times_[index], busy_time)) / seconds;
   }
   const double total_load = std::reduce(loads.begin(), loads.end());
+  selector_.SetLoad(total_load);
   for (size_t index = 0; index < threads_.size(); ++index) {
-    const double scale = threads_[index].IsSelfDriven() ? kSelfDrivenHysteresis : 1;
-    threads_[index].SetSelfDriven(loads[index] >= scale * kMinSelfDrivenLoad &&
-                                  total_load >= scale * kMinSelfDrivenTotalLoad);
+    LoopDriver& driver = threads_[index].GetDriver();
+    const double scale = driver.IsSelfDriven() ? kSelfDrivenHysteresis : 1;
+    driver.SetSelfDriven(loads[index] >= scale * kMinSelfDrivenLoad &&
+                         total_load >= scale * kMinSelfDrivenTotalLoad);
   }
 }
 

@@ -37,7 +37,7 @@ class ThreadedTransport final : public WebRtcTransport {
   // Divides the main thread's cores among the media threads.
   void PartitionCores();
   void RunTick();
-  void SelectSelfDrivenThreads();
+  void ApplyThreadLoads();
 
   EventLoop& main_loop_;
   ConnectionDirectory directory_;

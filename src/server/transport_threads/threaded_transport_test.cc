@@ -115,8 +115,7 @@ class ThreadedTransportTest : public testing::Test {
                                               client.echoed_payloads.push_back(received.frame->payload);
                                             }});
     client.server_connection = transport_->CreateConnection(
-        std::move(answered), {.on_frame = [this, &client](const ReceivedFrame& received) {
-          routing_threads_.insert(std::this_thread::get_id());
+        std::move(answered), {.on_frame = [&client](const ReceivedFrame& received) {
           client.server_connection->SendFrame(kSlotTrack, 0, received.frame, received.rtp_timestamp);
         }});
     return client;
@@ -165,7 +164,6 @@ class ThreadedTransportTest : public testing::Test {
   }
 
   std::string affinity_key_;
-  std::set<std::thread::id> routing_threads_;
   EventLoop loop_;
   Counters counters_;
   Counters client_counters_;
@@ -204,17 +202,30 @@ TEST_F(ThreadedTransportTest, SteersClientsOfOneCallToOneThread) {
   EXPECT_EQ(std::count_if(loops.begin() + 1, loops.end(), has_sent), 1);
 }
 
-TEST_F(ThreadedTransportTest, BusyThreadsRouteTheirOwnFrames) {
+TEST_F(ThreadedTransportTest, BusyThreadsDriveThemselves) {
+  const std::vector<RtpLoop*> loops = transport_->ListRtpLoops();
   // Each thread is then half busy.
-  for (RtpLoop* loop : transport_->ListRtpLoops())
-    loop->PostTask([loop] { BlockPeriodically(loop->GetScheduler()); });
-  for (int index = 0; index < 4; ++index) AddClient();
-  ASSERT_TRUE(WaitUntilConnected());
-  for (const Timestamp deadline = loop_.GetNow() + kTimeout; routing_threads_.empty();) {
-    ASSERT_LT(loop_.GetNow(), deadline);
-    ExpectEcho(15);
-    routing_threads_.erase(std::this_thread::get_id());
+  for (RtpLoop* loop : loops) loop->PostTask([loop] { BlockPeriodically(loop->GetScheduler()); });
+  const auto is_self_driven = [](RtpLoop* loop) {
+    return dynamic_cast<MediaThread&>(*loop).GetDriver().IsSelfDriven();
+  };
+  ASSERT_TRUE(loop_.RunUntil([&] { return std::ranges::all_of(loops, is_self_driven); }, kTimeout));
+  for (const char* call_id : {"a", "a", "b", "b"}) {
+    affinity_key_ = call_id;
+    AddClient();
   }
+  ASSERT_TRUE(WaitUntilConnected());
+  ExpectEcho(15);
+}
+
+TEST_F(ThreadedTransportTest, MainLoopPollsMoreOftenDuringLargeCall) {
+  affinity_key_ = "large";
+  for (int index = 0; index < 24; ++index) AddClient();
+  EXPECT_TRUE(
+      loop_.RunUntil([&] { return loop_.GetPollInterval() < EventLoop::kDefaultPollInterval; }, kTimeout));
+  clients_.pop_back();
+  EXPECT_TRUE(
+      loop_.RunUntil([&] { return loop_.GetPollInterval() == EventLoop::kDefaultPollInterval; }, kTimeout));
 }
 
 TEST_F(ThreadedTransportTest, ConnectionsEndAtAnyStageWithoutDisturbingOthers) {
