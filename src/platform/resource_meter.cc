@@ -18,6 +18,9 @@ constexpr double kCoreShareGain = 0.4;
 constexpr double kMinMeasuredBusyShare = 0.45;
 // The packet path yields time to the encoders by batching more.
 constexpr double kMinEncoderCoreShare = 0.1;
+// New clients go to other loops before one has this load, so only the excess says that the node is filling
+// up.
+constexpr double kPackedLoopLoad = 0.3;
 
 double RemoveIterationCost(double busy_share, double message_count, double iteration_count) {
   return busy_share * message_count /
@@ -72,15 +75,16 @@ ResourceUsage ResourceMeter::MeasureUsage() {
     // iterations.
     const double load = RemoveIterationCost(loop.busy_seconds / seconds, loop_message_count,
                                             std::min(loop.iteration_count, main_loop.iteration_count));
-    usage.packet_path_load = std::max(usage.packet_path_load, load);
+    usage.packet_path_load =
+        std::max(usage.packet_path_load, (load - kPackedLoopLoad) / (1 - kPackedLoopLoad));
     total_load += load;
     busy_cores += loop.busy_seconds / seconds;
   }
   // The main loop routes the frames of all loops.
   const double main_load =
       RemoveIterationCost(main_loop.busy_seconds / seconds, message_count, main_loop.iteration_count);
-  usage.packet_path_load =
-      std::max({usage.packet_path_load, main_load, (total_load + main_load) / core_count});
+  usage.packet_path_load = std::max({usage.packet_path_load, main_load, (total_load + main_load) / core_count,
+                                     total_load / std::max(static_cast<double>(loops_.size()) - 1, 1.0)});
 
   const TimeDelta process_cpu_time = ReadProcessCpuTime();
   const TimeDelta encoder_cpu_time = measure_encoder_cpu_time_();

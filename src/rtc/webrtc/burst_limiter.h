@@ -1,13 +1,14 @@
 #pragma once
 
 #include <algorithm>
+#include <atomic>
 
 #include "base/units.h"
 
 namespace ronde {
 
 // Spreads the copies of a large frame over time. A screen share's keyframe for 56 viewers is 5,600 packets,
-// which overflow a transmit queue if they leave at once; see journal/keyframe_bursts.md.
+// which overflow a transmit queue if they leave at once; see journal/keyframe_bursts.md. Thread-safe.
 class BurstLimiter {
  public:
   // Smaller sends are neither delayed nor counted. Above any delta frame of a 720p camera.
@@ -20,18 +21,20 @@ class BurstLimiter {
   // Returns true, and counts the bytes, if a send of `size` bytes that was queued at `queue_time` may leave.
   bool AdmitSend(int64_t size, Timestamp queue_time, Timestamp now) {
     if (size < kMinBurstSize || now - queue_time >= kMaxDelay) return true;
-    if (now < GetNextSendTime()) return false;
-    drain_time_ = std::max(drain_time_, now) + TimeDelta(1s) * size * 8 / rate_.GetBitsPerSecond();
-    return true;
+    const TimeDelta duration = TimeDelta(1s) * size * 8 / rate_.GetBitsPerSecond();
+    for (Timestamp drain_time = drain_time_; now >= drain_time - kMaxBacklog;) {
+      if (drain_time_.compare_exchange_weak(drain_time, std::max(drain_time, now) + duration)) return true;
+    }
+    return false;
   }
-  Timestamp GetNextSendTime() const { return drain_time_ - kMaxBacklog; }
+  Timestamp GetNextSendTime() const { return drain_time_.load() - kMaxBacklog; }
 
  private:
   // Covers a timer that runs late.
   static constexpr TimeDelta kMaxBacklog = 2ms;
 
   const DataRate rate_;
-  Timestamp drain_time_{};
+  std::atomic<Timestamp> drain_time_{};
 };
 
 }  // namespace ronde

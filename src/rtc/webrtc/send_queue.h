@@ -28,7 +28,8 @@ class SendQueue {
         deferral_timer_(scheduler, [this] { SendFrames(); }) {}
 
   // From now on, a connection with a large frame may wait for its turn, and its later frames with it.
-  void LimitBursts(DataRate rate) { burst_limiter_.emplace(rate); }
+  // The queues of one link share `limiter`. Null means no limit.
+  void LimitBursts(std::shared_ptr<BurstLimiter> limiter) { burst_limiter_ = std::move(limiter); }
   void AddFrame(PeerConnection& connection, OutgoingFrame frame);
   // Drops the connection's frames.
   void RemoveConnection(const PeerConnection& connection);
@@ -53,7 +54,7 @@ class SendQueue {
   std::vector<Entry> entries_;
   size_t entry_count_ = 0;
   boost::unordered_flat_map<const PeerConnection*, size_t> entry_indexes_;
-  std::optional<BurstLimiter> burst_limiter_;
+  std::shared_ptr<BurstLimiter> burst_limiter_;
   Timer timer_;
   Timer deferral_timer_;
 };

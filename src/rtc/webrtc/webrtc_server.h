@@ -25,7 +25,8 @@ class WebRtcServer : public WebRtcTransport {
   // `AnswerOffer` and `CreateConnection` in one step.
   Result<AcceptedOffer> AcceptOffer(std::string_view offer_sdp, PeerConnectionCallbacks callbacks);
 
-  void LimitBursts(DataRate rate) { table_.GetSendQueue().LimitBursts(rate); }  // See SendQueue.
+  // See SendQueue.
+  void LimitBursts(DataRate rate) { table_.GetSendQueue().LimitBursts(std::make_shared<BurstLimiter>(rate)); }
   size_t GetConnectionCount() const { return table_.GetConnectionCount(); }
 
  private:

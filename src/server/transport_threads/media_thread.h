@@ -21,7 +21,7 @@ class MediaThread final : public RtpLoop {
     Counters& main_counters;
     const DtlsContext& dtls_context;
     ConnectionDirectory& directory;
-    std::optional<DataRate> burst_rate;  // See SendQueue::LimitBursts.
+    std::shared_ptr<BurstLimiter> burst_limiter;  // See SendQueue::LimitBursts.
     LoopDriver::Totals& driver_totals;
   };
 

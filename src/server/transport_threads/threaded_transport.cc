@@ -33,13 +33,13 @@ Result<std::unique_ptr<ThreadedTransport>> ThreadedTransport::Start(EventLoop& m
   if (const auto probe = MediaSocket::Bind(main_loop, counters, addresses); !probe) return probe.GetError();
   std::unique_ptr<ThreadedTransport> transport(
       new ThreadedTransport(main_loop, addresses.ListCandidates(), thread_count));
-  if (burst_rate) burst_rate = DataRate::FromKbps(burst_rate->GetKbps() / thread_count);
-  const MediaThread::Environment environment{main_loop,
-                                             counters,
-                                             transport->GetDtlsContext(),
-                                             transport->directory_,
-                                             burst_rate,
-                                             transport->driver_totals_};
+  const MediaThread::Environment environment{
+      main_loop,
+      counters,
+      transport->GetDtlsContext(),
+      transport->directory_,
+      burst_rate ? std::make_shared<BurstLimiter>(*burst_rate) : nullptr,
+      transport->driver_totals_};
   for (int index = 0; index < thread_count; ++index) {
     if (const Status status = transport->threads_.emplace_back(environment, index).Start(addresses); !status)
       return status.GetError();

@@ -13,7 +13,7 @@ namespace ronde {
 class ThreadedTransport final : public WebRtcTransport {
  public:
   // `main_loop` must not run once the transport is destroyed. Fails if one of `addresses` is in use.
-  // The threads share `burst_rate` equally; see SendQueue::LimitBursts.
+  // The threads share `burst_rate`; see SendQueue::LimitBursts.
   static Result<std::unique_ptr<ThreadedTransport>> Start(EventLoop& main_loop, Counters& counters,
                                                           const MediaAddresses& addresses, int thread_count,
                                                           std::optional<DataRate> burst_rate = {});
