@@ -107,7 +107,8 @@ std::unique_ptr<MediaConnection> ThreadedTransport::CreateConnection(AnsweredOff
                                                                      PeerConnectionCallbacks callbacks) {
   MediaThread* owner = nullptr;
   ThreadSelector::Assignment assignment;
-  if (!offer.affinity_key.empty() && !directory_.is_steering_full) {
+  // An idle standby would unbalance the threads.
+  if (!offer.affinity_key.empty() && !offer.session.is_standby && !directory_.is_steering_full) {
     assignment = selector_.AssignConnection(offer.affinity_key);
     owner = &threads_[assignment.thread_index];
   }
