@@ -40,7 +40,7 @@ From a CPU profile of one member at 1,500 commands per second:
 | A write whose condition names a revision beyond the cache goes to etcd at once | Chosen. The proxy took a stale cache for a failed condition, so a busy call's next transaction waited for the watch and a barrier. A test shows that. Its gain is not established: in three alternating runs with 12 nodes and 400 commands per second, on four cores at a load of 40, the p99 was 77, 86 and 66 ms before, and 170, 52 and 41 ms after. The table above is from before. |
 | Larger batches, or more in flight | Not changed. At 6,000 per second, the pacer's 12 ms give a proxy about 15 transactions for a batch of 64, and the members' CPU is the limit. |
 | Outbox deletions at background priority | Rejected. That priority gets 4% of etcd per proxy, or 3,600 writes per second. |
-| gRPC instead of the gateway | Not built. It would save up to 43% of a member's CPU, and is the next step for one cluster of 600 nodes. It replaces the HTTP client's failover, hedging and TLS handling, which many fault tests depend on. |
+| gRPC instead of the gateway | [Built later](etcd_grpc.md). It was put off because it seemed to replace the HTTP client's failover, hedging and TLS handling, which many fault tests depend on. |
 | A cache without `/ronde/calls/` | Not built. It would save the 22%, but a zone's loss would then send 13,000 range reads to etcd, and the watch could no longer detect a missing revision. The cache of 282,000 keys takes 276 MiB. |
 
 ## What went wrong

@@ -170,6 +170,7 @@ TEST_F(EtcdStoreTest, WatchLeavesMemberWhoseStreamOrDiskStalls) {
   for (const bool is_disk_stalled : {false, true}) {
     std::deque<StalledMember> relays;
     std::vector<HostAddress> addresses;
+    addresses.reserve(kMemberCount);
     for (const SocketAddress& member : layout.etcd_client_addresses)
       addresses.push_back(relays.emplace_back(loop, member, tls).GetAddress());
     EtcdStore relayed_store(loop, addresses, std::nullopt);
