@@ -34,6 +34,13 @@ class Connection : public std::enable_shared_from_this<Connection> {
   }
 
   void Accept(const beast::http::request<beast::http::string_body>& request) {
+    // A browser's offer and its answer have 47 kB, which would occupy a phone's link for a second. The window
+    // spans a media section, and keeps the compressor small.
+    stream_.set_option(beast::websocket::permessage_deflate{.server_enable = true,
+                                                            .server_max_window_bits = 12,
+                                                            .server_no_context_takeover = true,
+                                                            .compLevel = 1,
+                                                            .memLevel = 3});
     stream_.async_accept(request,
                          beast::bind_front_handler(&Connection::FinishHandshake, shared_from_this()));
   }
@@ -111,6 +118,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
                         [self = shared_from_this()](beast::error_code error, size_t) {
                           // The pending read reports the failure, after the messages that have arrived.
                           if (error) return;
+                          // Only the first message has a session description.
+                          self->stream_.compress(false);
                           self->outgoing_size_ -= self->outgoing_messages_.front().size() + kMessageOverhead;
                           self->outgoing_messages_.pop_front();
                           self->WriteNextMessage();
@@ -127,7 +136,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   }
 
   EventLoop& loop_;
-  beast::websocket::stream<NetworkStream, false> stream_;
+  beast::websocket::stream<NetworkStream> stream_;
   WebSocketCallback on_open_;
   SocketAddress server_;
   beast::flat_buffer buffer_;

@@ -43,10 +43,11 @@ ClientSession::ClientSession(Client client, std::unique_ptr<EmulatedWebSocket> w
 ClientSession::~ClientSession() { CloseMedia(); }
 
 void ClientSession::CloseMedia() {
-  if (connection_ && !IsStandby() && !handover_) client_.media.StopSending();
+  if (connection_ && !IsStandby() && !handover_ && !has_only_audio_) client_.media.StopSending();
   handover_timer_.Stop();
   switch_trigger_.reset();
   switch_order_timer_.Stop();
+  previous_session_.reset();
   connection_.reset();
   socket_.reset();
   if (!GetRecord().end_time) GetRecord().end_time = client_.environment.clock.GetNow();
@@ -113,8 +114,22 @@ void ClientSession::CloseForSuccessor() {
   CloseMedia();
 }
 
+void ClientSession::KeepOnlyAudio() {
+  client_.media.StopSending();
+  has_only_audio_ = true;
+  signalling_->IgnoreEvents();
+  close_timer_.StartAfter(client_.link.uplink.GetConditions().delay);
+  failure_.emplace();
+  switch_trigger_.reset();
+  for (Timer* timer : {&liveness_timer_, &probe_timer_, &failure_timer_}) timer->Stop();
+  standby_probe_.reset();
+  GetRecord().end_reason = "switched";
+  GetRecord().end_time = client_.environment.clock.GetNow();
+}
+
 void ClientSession::SwitchFrom(std::unique_ptr<ClientSession> previous, std::string resume_token) {
-  previous->CloseForSuccessor();
+  previous->is_switch_ordered_ && !previous->failure_ ? previous->KeepOnlyAudio()
+                                                      : previous->CloseForSuccessor();
   const TimeDelta silence =
       std::min<TimeDelta>(client_.environment.scheduler.GetNow() - previous->last_frame_time_, 1min);
   // The last frame left the previous node half a round trip before it arrived, and the message takes the
@@ -125,6 +140,9 @@ void ClientSession::SwitchFrom(std::unique_ptr<ClientSession> previous, std::str
   client_.positions.ResetTimings();
   client_.media.PauseUpperLayers();
   client_.media.StartSending(*connection_, GetRecord().participant_id);
+  if (!previous->has_only_audio_) return;
+  previous_session_ = std::move(previous);
+  overlap_timer_.StartAfter(kAudioOverlap);
 }
 
 void ClientSession::StartHandover(const ClientSession& current, std::string resume_token) {
@@ -222,7 +240,7 @@ SignallingConnection::Callbacks ClientSession::CreateSignallingCallbacks() {
               },
           .on_pong =
               [this] {
-                if (IsStandby()) return callbacks_.on_standby_pong();
+                if (IsStandby()) return --pending_pong_count_ == 0 ? callbacks_.on_standby_pong() : void();
                 last_pong_time_ = client_.environment.scheduler.GetNow();
                 if (!failure_) CheckLiveness();
               },
@@ -233,6 +251,7 @@ SignallingConnection::Callbacks ClientSession::CreateSignallingCallbacks() {
               },
           .on_switch_order =
               [this](bool is_handover) {
+                is_switch_ordered_ = true;
                 is_handover_ordered_ = is_handover;
                 switch_order_timer_.StartAfter({});
               },
@@ -269,7 +288,10 @@ void ClientSession::HandleJoined(const SignallingConnection::Joined& joined) {
        .on_keyframe_needed = [this](
                                  int track_index,
                                  int layer_index) { connection_->RequestKeyframe(track_index, layer_index); },
-       .on_keyframe_requested = std::bind_front(&ClientMedia::HandleKeyframeRequest, &client_.media)});
+       .on_keyframe_requested =
+           [this](int track_index, int layer_index) {
+             if (!has_only_audio_) client_.media.HandleKeyframeRequest(track_index, layer_index);
+           }});
   if (!connection) return Fail(connection.GetError().message);
   connection_ = std::move(*connection);
   if (IsStandby()) return liveness_timer_.Stop();
@@ -292,6 +314,7 @@ void ClientSession::HandleSlots(const std::vector<SignallingConnection::Slot>& s
 }
 
 void ClientSession::HandleFrame(const ReceivedFrame& received) {
+  if (has_only_audio_ && received.frame->codec != Codec::kOpus) return;
   last_frame_time_ = received.arrival_time;
   if (switch_trigger_) switch_trigger_->RecordFrame(received.arrival_time);
   if (handover_ && received.frame->codec == Codec::kOpus) {

@@ -54,14 +54,17 @@ class ClientSession {
   // Undoes the failure, and returns true, if `HasRecovered`.
   bool TryRecover();
   void SendPositions();
-  void SendPing() { signalling_->SendPing(); }
+  void SendPing() {
+    if (IsStandby()) ++pending_pong_count_;
+    signalling_->SendPing();
+  }
   void SendReady() { signalling_->SendReady(); }
   // Compares the node with `standby` from now on, which may be null. Call again before that is destroyed.
   void SetStandby(ClientSession* standby);
   void HandleStandbyPong() {
     if (switch_trigger_) switch_trigger_->RecordStandbyPong();
   }
-  // Makes this standby the client's session, and destroys `previous`.
+  // Makes this standby the client's session, and ends `previous`.
   void SwitchFrom(std::unique_ptr<ClientSession> previous, std::string resume_token);
   // Makes this standby receive beside `current`, until `CommitHandover`.
   void StartHandover(const ClientSession& current, std::string resume_token);
@@ -92,6 +95,8 @@ class ClientSession {
   // Ends the standby, and appends its record.
   void SendSwitch(const SwitchMessage& message);
   void CloseForSuccessor();
+  // Leaves only the reception of audio.
+  void KeepOnlyAudio();
   void CheckHandover();
   SignallingConnection::Callbacks CreateSignallingCallbacks();
   void HandleJoined(const SignallingConnection::Joined& joined);
@@ -127,7 +132,14 @@ class ClientSession {
   boost::json::object switch_state_;
   std::optional<SwitchTrigger> switch_trigger_;  // Set while the client has a standby.
   bool is_node_overloaded_ = false;
+  bool is_switch_ordered_ = false;
   bool is_handover_ordered_ = false;
+  bool has_only_audio_ = false;
+  int pending_pong_count_ = 0;  // Of a standby, which reports only the answer to its last ping.
+  // Destruction closes a WebSocket without the link's delay.
+  Timer close_timer_{client_.environment.scheduler, [this] { signalling_.reset(); }};
+  std::unique_ptr<ClientSession> previous_session_;  // For `kAudioOverlap`.
+  Timer overlap_timer_{client_.environment.scheduler, [this] { previous_session_.reset(); }};
   std::optional<PendingHandover> handover_;
   Timer handover_timer_{client_.environment.scheduler, [this] { CheckHandover(); }};
   Timer switch_order_timer_;

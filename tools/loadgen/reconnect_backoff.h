@@ -28,6 +28,8 @@ inline constexpr int kMaxJoinRetrySpread = 2;
 inline constexpr TimeDelta kFirstStandbyDelay = 2s;
 inline constexpr BackoffPolicy kStandbyBackoff{6s, 30s};
 inline constexpr TimeDelta kStandbyTimeout = 8s;
+// After an ordered switch, the old connection plays the audio that is on its way for this long.
+inline constexpr TimeDelta kAudioOverlap = 400ms;
 
 // Why a join or a session has ended.
 struct SessionFailure {

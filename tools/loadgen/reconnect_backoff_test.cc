@@ -24,6 +24,7 @@ TEST(ReconnectBackoffTest, HasTheValuesOfTheSdk) {
                                     {"SILENCE_BEFORE_SWITCH_PING_MS", kSilenceBeforeSwitchPing},
                                     {"STANDBY_PING_DELAY_MS", kStandbyPingDelay},
                                     {"MIN_SILENCE_BEFORE_SWITCH_MS", kMinSilenceBeforeSwitch},
+                                    {"AUDIO_OVERLAP_MS", kAudioOverlap},
                                     {"STANDBY_TIMEOUT_MS", kStandbyTimeout},
                                     {"FIRST_STANDBY_DELAY_MS", kFirstStandbyDelay},
                                     {"STABLE_SESSION_MS", kStableSessionDuration}}) {

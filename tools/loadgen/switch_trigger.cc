@@ -10,8 +10,7 @@ SwitchTrigger::SwitchTrigger(Scheduler& scheduler, Callbacks callbacks)
 }
 
 void SwitchTrigger::RecordStandbyPong() {
-  if (pending_pong_count_ == 0 || --pending_pong_count_ > 0 || !suspicion_ || !suspicion_->has_pinged_standby)
-    return;
+  if (!suspicion_ || !suspicion_->has_pinged_standby) return;
   // After an outage of the link, the two connections recover in either order. So a late pong needs a second
   // one.
   const Timestamp now = scheduler_.GetNow();
@@ -41,7 +40,6 @@ void SwitchTrigger::CheckSilence() {
   if (!suspicion_->has_pinged_standby) {
     if (now < suspicion_->standby_ping_time) return timer_.StartNoLaterThan(suspicion_->standby_ping_time);
     suspicion_->has_pinged_standby = true;
-    ++pending_pong_count_;
     callbacks_.ping_standby();
   }
   if (!suspicion_->is_confirmed) return;

@@ -45,7 +45,6 @@ class SwitchTrigger {
   Timestamp frame_time_ = scheduler_.GetNow();
   Timestamp message_time_ = scheduler_.GetNow();
   std::optional<Suspicion> suspicion_;
-  int pending_pong_count_ = 0;  // Of the standby.
   Timer timer_{scheduler_, [this] { CheckSilence(); }};
 };
 

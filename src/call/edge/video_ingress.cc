@@ -13,6 +13,8 @@ constexpr TimeDelta kPauseDelay = 1500ms;
 // that for long when many clients join or resume.
 constexpr TimeDelta kBusyPauseDelay = 200ms;
 constexpr double kBusyLoad = 0.55;
+// A busy node spreads the larger keyframes of the senders that have switched to it over this time.
+constexpr TimeDelta kMaxUpperLayerDelay = 2s;
 // Only a failover loads a node this much. A sender then starts with the layers that have subscribers.
 constexpr double kFailoverLoad = 0.85;
 
@@ -435,6 +437,10 @@ void VideoIngress::UpdateLayerStates() {
   const Timestamp now = context_.scheduler.GetNow();
   if (are_upper_layers_withheld_) {
     if (!first_frame_time_) return;
+    const bool is_busy = GetNodeLoad(context_.membership) >= kBusyLoad;
+    const auto share = static_cast<double>(ToInteger(source_.id.participant_id) % 64) / 64;
+    if (is_busy && now < *first_frame_time_ + std::chrono::round<TimeDelta>(kMaxUpperLayerDelay * share))
+      return;
     OfferUpperLayers();
   }
   if (screen_meter_) UpdateScreenBitrate();

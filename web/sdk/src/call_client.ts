@@ -12,7 +12,7 @@ import {
   type Slot,
   type View,
 } from "./protocol.js";
-import { ReconnectBackoff, STANDBY_TIMEOUT_MS, waitForRetry } from "./reconnect_policy.js";
+import { AUDIO_OVERLAP_MS, ReconnectBackoff, STANDBY_TIMEOUT_MS, waitForRetry } from "./reconnect_policy.js";
 import { RegionSelector, selectFastestUrl } from "./region_selector.js";
 import { RequestQueue } from "./request_queue.js";
 import {
@@ -83,6 +83,8 @@ interface Session {
   /** Set while the client has a standby. */
   switchTrigger?: SwitchTrigger | undefined;
   switchState: { state: object; overloaded: boolean };
+  /** Its audio outlasts it by AUDIO_OVERLAP_MS. */
+  hasAudioOverlap?: boolean;
 }
 
 /** Accepts the HTTP or WebSocket URL of a node or a load balancer, with or without the signalling path. */
@@ -423,6 +425,7 @@ export class CallClient {
     if (!connection) return false;
     this.listener.onSwitching();
     const activation = this.activateStandby(connection, previous, silenceMs, false);
+    previous.hasAudioOverlap = isOrdered && !this.isReconnecting;
     this.startSession(...connection, true);
     if (this.session) this.runOrFail(this.session, activation);
     return true;
@@ -654,11 +657,16 @@ export class CallClient {
   }
 
   private closeSession(): void {
-    this.session?.silenceDetector.stop();
-    this.session?.switchTrigger?.stop();
-    this.session?.signalling.close();
-    this.session?.media.close();
+    const { session } = this;
+    if (!session) return;
     this.session = undefined;
+    session.silenceDetector.stop();
+    session.switchTrigger?.stop();
+    session.signalling.close();
+    if (!session.hasAudioOverlap) return session.media.close();
+    session.media.observeConnection(() => {});
+    session.media.keepOnlyAudio();
+    setTimeout(() => session.media.close(), AUDIO_OVERLAP_MS);
   }
 
   // An operation on a connection that was replaced meanwhile may fail.

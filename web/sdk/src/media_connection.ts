@@ -211,6 +211,12 @@ export class MediaConnection {
     return this.slots.flatMap((slot) => this.getPosition(slot) ?? []);
   }
 
+  /** Sends nothing more, and delivers only audio. */
+  keepOnlyAudio(): void {
+    for (const { sender } of this.transceivers.values()) sender.replaceTrack(null).catch(() => {});
+    for (const { receiver } of this.slots.slice(AUDIO_SLOT_COUNT)) receiver.track.stop();
+  }
+
   close(): void {
     this.peerConnection.close();
   }

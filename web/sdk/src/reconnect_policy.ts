@@ -12,6 +12,8 @@ export const STANDBY_PING_DELAY_MS = 30;
 export const MIN_SILENCE_BEFORE_SWITCH_MS = 150;
 /** For the WebSocket, the join, ICE and DTLS of a standby connection. */
 export const STANDBY_TIMEOUT_MS = 8000;
+/** After an ordered switch, the old connection plays the audio that is on its way for this long. */
+export const AUDIO_OVERLAP_MS = 400;
 /** How long the first standby is awaited once another has answered, which keeps calls together. */
 export const FIRST_STANDBY_PREFERENCE_MS = 100;
 /** While a standby hangs, further ones are tried at this interval. */

@@ -20,6 +20,7 @@ import {
   type ParticipantInfo,
   type RemoteParticipant,
 } from "./remote_participant.js";
+import { AUDIO_OVERLAP_MS } from "./reconnect_policy.js";
 import type { RemoteVideoTrack } from "./remote_video_track.js";
 import type { RoomEvents } from "./room_events.js";
 import { Subscriptions } from "./subscriptions.js";
@@ -246,7 +247,11 @@ export class Room extends EventEmitter<RoomEvents> {
   }
 
   private playAudio(tracks: MediaStreamTrack[]): void {
-    for (const element of this.audioElements) element.srcObject = null;
+    for (const element of this.audioElements) {
+      const stopElement = () => (element.srcObject = null);
+      if (tracks.length > 0) setTimeout(stopElement, AUDIO_OVERLAP_MS);
+      else stopElement();
+    }
     this.audioElements = tracks.map((track) =>
       Object.assign(new Audio(), { srcObject: new MediaStream([track]) }),
     );

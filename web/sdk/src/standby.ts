@@ -15,6 +15,7 @@ export interface StandbyCallbacks {
   onReadinessChanged(): void;
   /** The standby is at the URL of `moveTo`. */
   onTargetReady(): void;
+  /** The standby has answered its last ping. */
   onPong(): void;
 }
 
@@ -23,6 +24,7 @@ interface Attempt {
   /** Of the timeout, and then of the keepalive. */
   timer: number;
   connection?: Connection;
+  pendingPongCount: number;
 }
 
 /** Keeps one idle connection to another node, whose WebSocket, ICE and DTLS are complete. */
@@ -77,7 +79,9 @@ export class StandbyKeeper {
   }
 
   sendPing(): void {
-    if (this.isReady) this.attempt?.connection?.[0].send({ type: "ping" });
+    if (!this.isReady || !this.attempt?.connection) return;
+    ++this.attempt.pendingPongCount;
+    this.attempt.connection[0].send({ type: "ping" });
   }
 
   /** Returns undefined unless the standby is ready. Otherwise it also stops this object. */
@@ -105,6 +109,7 @@ export class StandbyKeeper {
     this.closeConnection();
     const attempt: Attempt = {
       url,
+      pendingPongCount: 0,
       timer: setTimeout(() => this.handleFailure(attempt), STANDBY_TIMEOUT_MS),
     };
     this.attempt = attempt;
@@ -117,7 +122,7 @@ export class StandbyKeeper {
     if (this.attempt !== attempt) return closeConnection(connection);
     attempt.connection = connection;
     signalling.setHandlers(
-      ({ type }) => type === "pong" && this.callbacks.onPong(),
+      ({ type }) => type === "pong" && --attempt.pendingPongCount === 0 && this.callbacks.onPong(),
       () => this.handleFailure(attempt),
     );
     media.observeConnection(() => {

@@ -40,8 +40,6 @@ export class SwitchTrigger {
   private mediaTime = performance.now();
   private messageTime = performance.now();
   private suspicion: Suspicion | undefined;
-  /** Of the standby. */
-  private pendingPongCount = 0;
 
   constructor(private readonly callbacks: SwitchTriggerCallbacks) {}
 
@@ -52,7 +50,7 @@ export class SwitchTrigger {
 
   recordStandbyPong(): void {
     const { suspicion } = this;
-    if (this.pendingPongCount === 0 || --this.pendingPongCount > 0 || suspicion?.state !== "pinged") return;
+    if (suspicion?.state !== "pinged") return;
     // After an outage of the link, the two connections recover in either order. So a late pong needs a second one.
     const now = performance.now();
     const isLate =
@@ -99,7 +97,6 @@ export class SwitchTrigger {
     const { suspicion } = this;
     if (suspicion.state === "waiting" && now >= suspicion.standbyPingTime) {
       suspicion.state = "pinged";
-      ++this.pendingPongCount;
       this.callbacks.pingStandby();
     }
     const isOverdue = now - suspicion.pingTime >= roundTripMs + STANDBY_PING_DELAY_MS;
