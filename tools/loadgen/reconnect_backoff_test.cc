@@ -9,6 +9,7 @@
 #include "base/failover_budget.h"
 #include "testing/simulated_io/simulated_world.h"
 #include "tools/loadgen/node_connector.h"
+#include "tools/loadgen/switch_trigger.h"
 
 namespace ronde::tools {
 namespace {
@@ -25,6 +26,7 @@ TEST(ReconnectBackoffTest, HasTheValuesOfTheSdk) {
                                     {"STANDBY_PING_DELAY_MS", kStandbyPingDelay},
                                     {"MIN_SILENCE_BEFORE_SWITCH_MS", kMinSilenceBeforeSwitch},
                                     {"AUDIO_OVERLAP_MS", kAudioOverlap},
+                                    {"MIN_IDLE_SILENCE_BEFORE_SWITCH_MS", kMinIdleSilenceBeforeSwitch},
                                     {"STANDBY_TIMEOUT_MS", kStandbyTimeout},
                                     {"FIRST_STANDBY_DELAY_MS", kFirstStandbyDelay},
                                     {"STABLE_SESSION_MS", kStableSessionDuration}}) {

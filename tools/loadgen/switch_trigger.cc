@@ -1,5 +1,7 @@
 #include "tools/loadgen/switch_trigger.h"
 
+#include <utility>
+
 #include "base/failover_budget.h"
 
 namespace ronde::tools {
@@ -33,7 +35,8 @@ void SwitchTrigger::CheckSilence() {
     const bool has_media_stopped = now - frame_time_ < 2 * kSilenceBeforeSwitchPing;
     if (!has_media_stopped && !callbacks_.has_video()) return timer_.StartAfter(kSilenceBeforeSwitchPing);
     // A client that receives no media pings all the time, and spares its standby that.
-    suspicion_ = {now, now + kStandbyPingDelay + (has_media_stopped ? 0us : round_trip)};
+    suspicion_ = {now, now + kStandbyPingDelay + (has_media_stopped ? 0us : round_trip),
+                  has_media_stopped ? kMinSilenceBeforeSwitch : kMinIdleSilenceBeforeSwitch};
     callbacks_.ping_node();
   }
   timer_.StartAfter(kSilenceBeforeSwitchPing);
@@ -44,13 +47,12 @@ void SwitchTrigger::CheckSilence() {
   }
   if (!suspicion_->is_confirmed) return;
   const Timestamp switch_time = std::max(suspicion_->ping_time + round_trip + kStandbyPingDelay,
-                                         activity_time + kMinSilenceBeforeSwitch);
+                                         activity_time + suspicion_->min_silence);
   if (now < switch_time) return timer_.StartAt(switch_time);
-  suspicion_.reset();
+  const TimeDelta min_silence = std::exchange(suspicion_, std::nullopt)->min_silence;
   timer_.StartAfter(kStandbyPingDelay);
   // A large frame delivers no media for a while, and a lost segment stalls only the WebSocket.
-  if (now - callbacks_.get_last_packet_time() >= kMinSilenceBeforeSwitch)
-    std::function(callbacks_.on_switch)();
+  if (now - callbacks_.get_last_packet_time() >= min_silence) std::function(callbacks_.on_switch)();
 }
 
 }  // namespace ronde::tools

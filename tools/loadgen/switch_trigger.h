@@ -7,6 +7,10 @@
 
 namespace ronde::tools {
 
+// Replaces `kMinSilenceBeforeSwitch` for a client that receives no media. Its node sends feedback every 100
+// ms, and one lost packet must not cause a switch.
+inline constexpr TimeDelta kMinIdleSilenceBeforeSwitch = 250ms;
+
 // Decides when a silent node is left for the standby, as web/sdk/src/switch_trigger.ts does: when the standby
 // has answered a ping that followed an unanswered one to the node.
 class SwitchTrigger {
@@ -33,6 +37,7 @@ class SwitchTrigger {
   struct Suspicion {
     Timestamp ping_time;
     Timestamp standby_ping_time;  // May lie in the future.
+    TimeDelta min_silence{};
     bool has_pinged_standby = false;
     int pong_count = 0;
     bool is_confirmed = false;

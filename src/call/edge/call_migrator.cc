@@ -148,11 +148,15 @@ void CallMigrator::RelieveNode(const std::map<CallId, LocalCall>& calls) {
   const bool was_congested = overload_.GetLoads().network > 0;
   excess = std::min(excess, was_congested ? kMaxRelievedLoadAfterCongestion : kMaxRelievedLoadPerInterval);
   const NodeRecord* target = SelectReturnedNode();
+  const auto client_count =
+      std::ranges::count_if(connections_, [](const auto& entry) { return !entry.second.IsStandby(); });
   for (const auto& [call_id, call] : calls) {
     if (target == nullptr || excess <= 0) return;
-    if (!StartAttempt(call_id)) continue;
     const double call_load =
-        load * static_cast<double>(call.connection_ids.size()) / static_cast<double>(connections_.size());
+        load * static_cast<double>(call.connection_ids.size()) / static_cast<double>(client_count);
+    // The move must not leave the target busier than this node.
+    const double target_load = context_.membership.GetLoad(target->identity.id).GetShare();
+    if (target_load + call_load > load - call_load + kReliefMargin || !StartAttempt(call_id)) continue;
     excess -= call_load;
     leaving_loads_.emplace(context_.scheduler.GetNow() + kHandoverDuration, call_load);
     context_.counters.Increment("edge_relieved_calls");

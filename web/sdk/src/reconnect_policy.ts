@@ -6,10 +6,11 @@ import { waitForDuration } from "./timers.js";
 export const SILENCE_BEFORE_PING_MS = 300;
 export const PING_TIMEOUT_MS = 500;
 export const STANDBY_PROBE_DELAY_MS = 200;
-/** These three apply while the client has a standby connection. */
+/** These four apply while the client has a standby connection. */
 export const SILENCE_BEFORE_SWITCH_PING_MS = 100;
 export const STANDBY_PING_DELAY_MS = 30;
 export const MIN_SILENCE_BEFORE_SWITCH_MS = 150;
+export const MIN_IDLE_SILENCE_BEFORE_SWITCH_MS = 250;
 /** For the WebSocket, the join, ICE and DTLS of a standby connection. */
 export const STANDBY_TIMEOUT_MS = 8000;
 /** After an ordered switch, the old connection plays the audio that is on its way for this long. */

@@ -1,4 +1,5 @@
 import {
+  MIN_IDLE_SILENCE_BEFORE_SWITCH_MS,
   MIN_SILENCE_BEFORE_SWITCH_MS,
   SILENCE_BEFORE_SWITCH_PING_MS,
   STANDBY_PING_DELAY_MS,
@@ -26,6 +27,7 @@ interface Suspicion {
   pingTime: number;
   /** May lie in the future. */
   standbyPingTime: number;
+  minSilenceMs: number;
   pongCount: number;
   state: "waiting" | "pinged" | "confirmed" | "checking";
 }
@@ -91,7 +93,8 @@ export class SwitchTrigger {
         return;
       // A client that receives no media pings all the time, and spares its standby that.
       const standbyPingTime = now + STANDBY_PING_DELAY_MS + (hasMediaStopped ? 0 : roundTripMs);
-      this.suspicion = { pingTime: now, standbyPingTime, pongCount: 0, state: "waiting" };
+      const minSilenceMs = hasMediaStopped ? MIN_SILENCE_BEFORE_SWITCH_MS : MIN_IDLE_SILENCE_BEFORE_SWITCH_MS;
+      this.suspicion = { pingTime: now, standbyPingTime, minSilenceMs, pongCount: 0, state: "waiting" };
       return this.callbacks.pingNode();
     }
     const { suspicion } = this;
@@ -100,7 +103,7 @@ export class SwitchTrigger {
       this.callbacks.pingStandby();
     }
     const isOverdue = now - suspicion.pingTime >= roundTripMs + STANDBY_PING_DELAY_MS;
-    if (suspicion.state === "confirmed" && isOverdue && silenceMs >= MIN_SILENCE_BEFORE_SWITCH_MS)
+    if (suspicion.state === "confirmed" && isOverdue && silenceMs >= suspicion.minSilenceMs)
       void this.checkPackets(suspicion);
   }
 
@@ -110,6 +113,6 @@ export class SwitchTrigger {
     const packetAgeMs = await this.callbacks.fetchPacketAgeMs();
     if (this.suspicion !== suspicion) return;
     this.suspicion = undefined;
-    if (packetAgeMs >= MIN_SILENCE_BEFORE_SWITCH_MS) this.callbacks.onSwitch();
+    if (packetAgeMs >= suspicion.minSilenceMs) this.callbacks.onSwitch();
   }
 }
