@@ -1,5 +1,7 @@
 # Known issue 5.16: lost speech on phone
 
+**Changed** by [standby connections](standby_transport.md): two nodes no longer share the link, but a switch can lose one or two packets. That cause was not traced. The rest of this entry describes the time before.
+
 **Partly fixed.** The developers' random seed 518004940 showed a phone that missed a speech packet.
 
 **Cause.** Camera frames were never paced. The old speaker's keyframe, a replay of the new one's and a requested one reached a queue of 12 kB within 0.3 s.

@@ -1,5 +1,7 @@
 # Known issue 5.20: drain freeze
 
+**Reduced** to about 0.5 s by [standby connections](standby_transport.md). The rest is a keyframe on two links of 300 kbps. The rest of this entry describes the time before.
+
 **Open.** A drain freezes a phone's view for up to 1.2 s instead of 300 ms. Screens and the cameras of phones and rooms can freeze for about
 0.5 s.
 

@@ -1,5 +1,7 @@
 # Known issue 5.22: keyframe requests after move
 
+**Fixed** by [standby connections](standby_transport.md): the client carries the times of the last requests to its new node. A client without a standby does not. The rest of this entry describes the time before.
+
 **Open.** A sender that moves to another node can get up to four keyframe requests in a second, instead of two.
 
 The developers recorded it in [independent_check.md](independent_check.md). No fix was attempted when this test was added.

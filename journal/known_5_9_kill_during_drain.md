@@ -1,5 +1,7 @@
 # Known issue 5.9: kill during drain
 
+**Fixed** by [standby connections](standby_transport.md): a slow link no longer carries two connections, and the fix below is deleted. The rest of this entry describes the time before.
+
 **Partly fixed.** The developers' random seed 531017086 showed a phone that resumed after 3,110 ms.
 
 **Cause.** The crash only started the checker's clock. During a handover, both connections carry audio. The new node measured how fast its

@@ -21,13 +21,7 @@ for (const [browserName, drainNode] of Object.entries(DRAIN_METHODS)) {
   test(`a call in ${browserName} moves to one other node without a reconnect`, async (context) => {
     const cluster = await Cluster.start(context, ["--nodes=3", "--ip=10.0.0.2"]);
     const clients = await Promise.all(
-      NAMES.map((name) =>
-        SdkClient.join(cluster, 0, name, {
-          browserName,
-          cameraHeight: 360,
-          standby: browserName === "chromium",
-        }),
-      ),
+      NAMES.map((name) => SdkClient.join(cluster, 0, name, { browserName, cameraHeight: 360 })),
     );
     const forEachViewer = (action) =>
       Promise.all(clients.map((client, index) => action(client, NAMES[1 - index], index)));
