@@ -4,6 +4,7 @@ Found by a model tester, as a regression of [CLIENT-31](client_31_hidden_tab_tim
 
 **Cause.** The unthrottled timer needs shared memory from WebAssembly, and it replaced the detector's `MessageChannel`.
 
-**Open.** No fix was built. We kept the change, because CLIENT-31 showed with Chromium's default settings.
+**Fix.** The detector waits four polls after its ping, so that messages overtake the timers after a stall, and each took a second. While timers are throttled,
+it now takes those polls from a `MessageChannel`. The detection needs at most three throttled polls instead of five or six. It was not measured again with `--jitless`.
 
-**Test.** "detects a silent node in a hidden tab without Atomics.waitAsync" in `sdk_session.test.js` is expected to fail.
+**Test.** "detects a silent node in a hidden tab without Atomics.waitAsync" in `sdk_session.test.js` counts the polls.

@@ -4,7 +4,6 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 
 import { Cluster } from "./cluster.js";
-import { expectKnownIssue } from "./known_issue.js";
 import { SdkClient } from "./sdk_client.js";
 import { waitUntilPasses } from "./wait.js";
 
@@ -209,23 +208,26 @@ test("the SDK's session", async (context) => {
   });
 
   await runCase("detects a silent node in a hidden tab without Atomics.waitAsync", async () => {
-    const isDetected = await client.evaluate(async () => {
+    const pollCount = await client.evaluate(async () => {
       await node.join();
       const { setTimeout } = window;
       const { waitAsync } = Atomics;
       Object.defineProperty(document, "hidden", { value: true, configurable: true });
       Atomics.waitAsync = undefined;
-      window.setTimeout = (callback, delayMs, ...rest) =>
-        setTimeout(callback, Math.max(delayMs, 1000), ...rest);
+      let pollCount = 0;
+      window.setTimeout = (callback, delayMs, ...rest) => {
+        if (delayMs === 50) ++pollCount;
+        return setTimeout(callback, Math.max(delayMs, 1000), ...rest);
+      };
       node.onPing = () => {};
-      await node.sleep(2500);
+      await new Promise((resolve) => app.room.on("reconnecting", resolve));
       Atomics.waitAsync = waitAsync;
       window.setTimeout = setTimeout;
       delete document.hidden;
-      return app.room.state === "reconnecting" || node.joins.length > 1;
+      return pollCount;
     });
-    expectKnownIssue("FIX-141", isDetected);
-    await client.waitForEvent("reconnecting");
+    // One poll may precede the silence, the next one pings, and the third finds no answer.
+    assert.ok(pollCount <= 3, `pollCount=${pollCount}`);
   });
 
   await runCase("stays connected and starts a handover with a round trip of 700 ms", async () => {

@@ -1,5 +1,5 @@
 import { PING_TIMEOUT_MS, SILENCE_BEFORE_PING_MS, STANDBY_PROBE_DELAY_MS } from "./reconnect_policy.js";
-import { IntervalTimer } from "./timers.js";
+import { areTimersThrottled, IntervalTimer, postTask } from "./timers.js";
 
 const POLL_INTERVAL_MS = 50;
 // After a stall of the page, timers run before the messages that arrived meanwhile.
@@ -80,7 +80,12 @@ export class SilenceDetector {
     if (progress !== this.progress) this.mediaTime = now;
     this.progress = progress;
     if (this.ping) {
-      if (++this.ping.pollCount < MIN_POLLS_AFTER_PING) return;
+      const { ping } = this;
+      if (++ping.pollCount < MIN_POLLS_AFTER_PING) {
+        // Each further poll would take a second.
+        if (areTimersThrottled()) postTask(() => this.ping === ping && this.poll());
+        return;
+      }
       if (this.hasTimedOut(this.ping.time)) return this.onSilence();
       // An idle client pings all the time, and on a slow link would probe as often.
       const silenceBeforePing = this.ping.time - this.mediaTime;

@@ -7,6 +7,7 @@ declare const Atomics: {
 };
 
 let sharedArray: Int32Array | undefined;
+let hasWaitFailed = false;
 
 /** Rejects in a browser without `Atomics.waitAsync` or shared memory. */
 async function waitOnSharedMemory(timeoutMs: number): Promise<void> {
@@ -18,8 +19,22 @@ async function waitOnSharedMemory(timeoutMs: number): Promise<void> {
 export function waitForDuration(delayMs: number): Promise<void> {
   return new Promise((resolve) => {
     setTimeout(resolve, delayMs);
-    if (document.hidden) waitOnSharedMemory(delayMs).then(resolve, () => {});
+    if (document.hidden) waitOnSharedMemory(delayMs).then(resolve, () => (hasWaitFailed = true));
   });
+}
+
+export function areTimersThrottled(): boolean {
+  return document.hidden && hasWaitFailed;
+}
+
+/** Runs `callback` from a new task, which no browser throttles. */
+export function postTask(callback: () => void): void {
+  const { port1, port2 } = new MessageChannel();
+  port1.onmessage = () => {
+    port1.close();
+    callback();
+  };
+  port2.postMessage(null);
 }
 
 export class IntervalTimer {
