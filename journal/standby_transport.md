@@ -97,7 +97,7 @@ link switches at once. That deleted the suspension of video and the held estimat
 
 ## Wrong guesses
 
-- **An accepted standby stays valid until the next report.** The random faults replaced its identity, and the switch was admitted. The controller now tells the standby's edge at once.
+- **An accepted standby stays valid until the next report.** The random faults replaced its identity, and the switch was admitted. The controller now tells the standby's edge at once, and a successor checks it against the call's record.
 - **Closing the old connection is invisible.** Chromium paints a black frame when a track ends. The SDK pauses the elements first.
 - **A standby costs a phone nothing.** Its offer and answer froze video for 300 to 660 ms behind 300 kbps. With `permessage-deflate` for the first message, three of four runs had no gap over 250 ms.
 - **A phone can switch at any time.** A composite's successor asks for keyframes when the drain starts. The switch discarded that keyframe, and browsers waited 380 to 440 ms. The order now waits for it.

@@ -85,6 +85,16 @@ TEST_F(StandbyTest, EndsWhenItsIdentityJoinsAgain) {
   ExpectClosedStandby("conflict");
 }
 
+// The new controller has never listed the guest, whose edge has failed.
+TEST_F(StandbyTest, EndsWhenItsIdentityJoinsAgainUnderANewController) {
+  cluster_.GetNodeHost(controller_index_).Pause();
+  world_.RunFor(1s);
+  ASSERT_TRUE(standby_->is_open);
+  Join("guest", api_node_index_);
+  world_.RunFor(100ms);
+  ExpectClosedStandby("conflict");
+}
+
 TEST_F(StandbyTest, RefusesTheTokenOfAnotherParticipant) {
   SendSwitch(participants_.front());
   ExpectClosedStandby("invalid_argument");

@@ -196,7 +196,11 @@ void CallController::ApplyConnections(NodeIdentity edge_node, EdgeReport& report
             ? Roster::HandoverVerdict::kSuperseded
             : roster_.ApplyHandover(edge_node, participant_id, generation);
     if (verdict == Roster::HandoverVerdict::kAccepted) continue;
-    const bool may_be_listed_later = verdict == Roster::HandoverVerdict::kUnlisted && IsInRecoveryPeriod();
+    // A standby stays valid while it is deferred, if the previous controller has accepted it.
+    const CallRecord* record = coordinator_.FindRecord();
+    const bool has_ended = record != nullptr && record->FindSession(participant_id) == nullptr;
+    const bool may_be_listed_later =
+        verdict == Roster::HandoverVerdict::kUnlisted && IsInRecoveryPeriod() && !has_ended;
     (may_be_listed_later ? response.deferred_generations : superseded)
         .emplace_back(participant_id, generation);
   }
