@@ -36,7 +36,10 @@ int ApiOptions::PrintResult(const json::value& response, std::string_view text) 
   const bool lacks_store = has_store != nullptr && *has_store == false;
   if (lacks_nodes) fmt::print(stderr, "ronde: incomplete: no answer from node {}\n", FormatCell(*nodes));
   if (lacks_store) fmt::print(stderr, "ronde: incomplete: no answer from etcd\n");
-  if (lacks_nodes || lacks_store) return kIncompleteExitCode;
+  const json::value* cells = fields.if_contains("unreachable_cells");
+  const bool lacks_cells = cells != nullptr && !cells->as_array().empty();
+  if (lacks_cells) fmt::print(stderr, "ronde: incomplete: no answer from cell {}\n", FormatCell(*cells));
+  if (lacks_nodes || lacks_store || lacks_cells) return kIncompleteExitCode;
   const json::value* is_complete = fields.if_contains("is_complete");
   if (!fields.contains("calls") || is_complete == nullptr || *is_complete == true) return 0;
   fmt::print(stderr, "ronde: incomplete: calls are moving between nodes\n");

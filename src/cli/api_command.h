@@ -13,6 +13,8 @@ struct ApiOptions {
   bool print_json = false;
   std::string call_id;
   std::string identity;
+  std::string cell_name;
+  std::string home_region;
   std::string kind = "microphone";
   std::optional<int> ttl_s;
   uint32_t node_id = 0;

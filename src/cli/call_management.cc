@@ -11,6 +11,7 @@ namespace json = boost::json;
 Result<int> CreateCall(const ApiOptions& options) {
   json::object fields;
   if (!options.call_id.empty()) fields["call_id"] = options.call_id;
+  if (!options.home_region.empty()) fields["home_region"] = options.home_region;
   const Result<json::value> call = options.SendChange("/v1/calls", fields);
   if (!call) return call.GetError();
   return options.PrintResult(*call, FormatCell(call->at("call_id")) + "\n");
@@ -19,15 +20,17 @@ Result<int> CreateCall(const ApiOptions& options) {
 Result<int> ListCalls(const ApiOptions& options) {
   const Result<json::value> listing = options.client.ReadAllPages("/v1/calls?", "calls");
   if (!listing) return listing.GetError();
-  return options.PrintResult(*listing,
-                             FormatObjectTable(listing->at("calls"), {{"CALL", "/call_id"},
-                                                                      {"STATE", "/state"},
-                                                                      {"PARTICIPANTS", "/participant_count"},
-                                                                      {"EDGES", "/edge_count"},
-                                                                      {"ENCODES", "/rendition_count"},
-                                                                      {"REFUSED", "/refused_rendition_count"},
-                                                                      {"CONTROLLER", "/controller_node"},
-                                                                      {"RECORDING", "/recording_id"}}));
+  std::vector<std::pair<std::string, std::string>> columns = {{"CALL", "/call_id"},
+                                                              {"STATE", "/state"},
+                                                              {"PARTICIPANTS", "/participant_count"},
+                                                              {"EDGES", "/edge_count"},
+                                                              {"ENCODES", "/rendition_count"},
+                                                              {"REFUSED", "/refused_rendition_count"},
+                                                              {"CONTROLLER", "/controller_node"},
+                                                              {"RECORDING", "/recording_id"}};
+  if (listing->as_object().contains("unreachable_cells"))
+    columns.insert(columns.begin() + 1, {"CELL", "/cell"});
+  return options.PrintResult(*listing, FormatObjectTable(listing->at("calls"), columns));
 }
 
 Result<int> EndCall(const ApiOptions& options) {
@@ -47,6 +50,8 @@ void AddCallSubcommands(CLI::App& call) {
       AddApiSubcommand(call, "create", "Create a call, or reopen an ended one, and print its ID", CreateCall);
   create.AddTtlOption().command.add_option("call,--call", create.options.call_id,
                                            "Call ID; default: a random one");
+  create.command.add_option("--home-region", create.options.home_region,
+                            "Region that keeps its state and recordings");
   AddApiSubcommand(call, "list", "List the calls of all nodes", ListCalls);
   AddApiSubcommand(call, "end", "Disconnect everyone, stop the recording, and refuse further joins", EndCall)
       .RequireCallId()

@@ -110,6 +110,7 @@ Result<json::value> ClusterClient::SendApiRequest(const std::string& method, con
 Result<json::value> ClusterClient::ReadAllPages(const std::string& target, std::string_view field) const {
   json::array elements;
   std::set<int64_t> unreachable_nodes;
+  std::set<std::string> unreachable_cells;
   std::set<std::string_view> false_flags;
   for (std::string start_after;;) {
     Result<json::value> page = SendApiRequest(
@@ -121,6 +122,10 @@ Result<json::value> ClusterClient::ReadAllPages(const std::string& target, std::
       for (const json::value& node_id : nodes->as_array())
         unreachable_nodes.insert(node_id.to_number<int64_t>());
       *nodes = json::array(unreachable_nodes.begin(), unreachable_nodes.end());
+    }
+    if (json::value* cells = fields.if_contains("unreachable_cells")) {
+      for (const json::value& name : cells->as_array()) unreachable_cells.emplace(name.as_string());
+      *cells = json::array(unreachable_cells.begin(), unreachable_cells.end());
     }
     for (const std::string_view name : {"is_complete", "is_metadata_store_reachable"}) {
       if (fields.contains(name) && fields[name] == false) false_flags.insert(name);

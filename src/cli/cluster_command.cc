@@ -11,16 +11,15 @@ namespace json = boost::json;
 Result<int> ListNodes(const ApiOptions& options) {
   const Result<json::value> listing = options.client.ReadAllPages("/v1/nodes?", "nodes");
   if (!listing) return listing.GetError();
-  return options.PrintResult(
-      *listing, FormatObjectTable(listing->at("nodes"), {{"NODE", "/node_id"},
-                                                         {"ZONE", "/zone"},
-                                                         {"STATE", "/state"},
-                                                         {"SLOTS USED", "/load/slots_used"},
-                                                         {"SLOTS", "/slots_total"},
-                                                         {"PARTICIPANTS", "/load/participant_count"},
-                                                         {"CALLS", "/load/call_count"},
-                                                         {"RECORDINGS", "/load/recording_writer_count"},
-                                                         {"URL", "/public_url"}}));
+  std::vector<std::pair<std::string, std::string>> columns = {
+      {"NODE", "/node_id"},          {"ZONE", "/zone"},
+      {"STATE", "/state"},           {"SLOTS USED", "/load/slots_used"},
+      {"SLOTS", "/slots_total"},     {"PARTICIPANTS", "/load/participant_count"},
+      {"CALLS", "/load/call_count"}, {"RECORDINGS", "/load/recording_writer_count"},
+      {"URL", "/public_url"}};
+  if (listing->as_object().contains("unreachable_cells"))
+    columns.insert(columns.begin() + 1, {"CELL", "/cell"});
+  return options.PrintResult(*listing, FormatObjectTable(listing->at("nodes"), columns));
 }
 
 Result<int> ForgetNode(const ApiOptions& options) {

@@ -19,6 +19,7 @@ void AddSipCommand(CLI::App& app);
 void AddTokenCommand(CLI::App& app);
 void AddCallCommand(CLI::App& app);
 void AddParticipantCommand(CLI::App& app);
+void AddCellCommand(CLI::App& app);
 void AddClusterCommand(CLI::App& app);
 void AddRecordingCommand(CLI::App& app);
 void AddConfigCommand(CLI::App& app);

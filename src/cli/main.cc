@@ -37,6 +37,7 @@ int RunCommandLine(int argument_count, char** arguments) {
   AddCallCommand(app);
   AddParticipantCommand(app);
   AddClusterCommand(app);
+  AddCellCommand(app);
   AddCheckCommand(app);
   AddBenchCommand(app);
   AddSimulateCommand(app);

@@ -2,6 +2,8 @@
 
 #include "cli/command.h"
 #include "cli/proxy_thread.h"
+#include "cluster/cells/cell_view_mirror.h"
+#include "cluster/cells/directory_gateway.h"
 #include "cluster/membership/monitor.h"
 #include "platform/async_log.h"
 #include "platform/etcd_store.h"
@@ -13,6 +15,19 @@
 
 namespace ronde {
 namespace {
+
+// What a monitor adds if its cell is part of a deployment.
+struct DeploymentLinks {
+  DeploymentLinks(const CellConfig& cell, EventLoop& loop, Messenger& messenger,
+                  MetadataStore& metadata_store, Counters& counters)
+      : directory(loop, cell.directory_addresses, cell.directory_tls),
+        gateway(cell.record, loop, messenger, metadata_store, directory, counters),
+        view_mirror(cell.record, loop, messenger, metadata_store) {}
+
+  EtcdStore directory;
+  DirectoryGateway gateway;
+  CellViewMirror view_mirror;
+};
 
 Result<int> RunMonitor(const std::filesystem::path& config_path) {
   const Result<MonitorProcessConfig> config = LoadMonitorProcessConfig(config_path);
@@ -35,6 +50,8 @@ Result<int> RunMonitor(const std::filesystem::path& config_path) {
   };
   const Monitor monitor({config->address, config->cluster.monitor_addresses, set_idle}, loop, messenger,
                         metadata_store, counters);
+  std::optional<DeploymentLinks> links;
+  if (config->cell) links.emplace(*config->cell, loop, messenger, metadata_store, counters);
   const Registration signal_watch = WatchTerminationSignals(loop, [&] { loop.Stop(); });
   spdlog::info("monitor started address={}", config->address.ToString());
   loop.Run();

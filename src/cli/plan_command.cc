@@ -17,11 +17,44 @@ struct PlanArguments {
   double cpu_factor = 1;
 };
 
+// One etcd carries the zone loss of a cell of this size. See docs/operate/regions.md.
+constexpr int kMaxCellNodeCount = 200;
+
+Result<int> PrintRegions(const tools::RunPlan& run_plan, TimeDelta recording_duration) {
+  const tools::WorkloadCluster& cluster = run_plan.workload.cluster;
+  TextTable table({"REGION", "PARTICIPANTS", "ENCODES", "CELLS", "NODES PER CELL", "SET BY", "CORES",
+                   "LINK, MBIT/S", "DISK, GB"});
+  int total_cell_count = 0;
+  int total_node_count = 0;
+  for (int index = 0; index < std::ssize(cluster.regions); ++index) {
+    const tools::PeakDemand demand = tools::ComputePeakDemand(run_plan, index);
+    int cell_count = cluster.regions[index].cell_count - 1;
+    Result<tools::CapacityPlan> plan = tools::CapacityPlan{.node_count = INT_MAX};
+    while (plan && plan->node_count > kMaxCellNodeCount)
+      plan =
+          tools::CreateCapacityPlan(cluster, tools::DivideDemand(demand, ++cell_count), recording_duration);
+    if (!plan) return plan.GetError();
+    const auto format = [](double value) { return fmt::format("{:.0f}", std::ceil(value)); };
+    table.AddRow({cluster.regions[index].name, format(demand.participant_count), format(demand.slot_count),
+                  format(cell_count), format(plan->node_count), std::string(plan->limiting_resource),
+                  format(plan->core_count), format(plan->link_bits_per_second / 1e6),
+                  format(plan->disk_bytes / 1e9)});
+    total_cell_count += cell_count;
+    total_node_count += cell_count * plan->node_count;
+  }
+  fmt::print(
+      "Deployment: {} nodes in {} cells, each of which survives a zone loss. Cores, link and disk are per "
+      "node.\n{}",
+      total_node_count, total_cell_count, table.Format());
+  return 0;
+}
+
 Result<int> PrintPlan(const PlanArguments& arguments) {
   Result<tools::RunPlan> run_plan = LoadRunPlan(arguments.workload);
   if (!run_plan) return run_plan.GetError();
   tools::WorkloadCluster& cluster = run_plan->workload.cluster;
   if (arguments.has_real_pixels) cluster.encoder = tools::WorkloadEncoder::kSoftware;
+  if (!cluster.regions.empty()) return PrintRegions(*run_plan, FromSeconds(3600 * arguments.recording_hours));
   const tools::PeakDemand demand = tools::ComputePeakDemand(*run_plan);
   const Result<tools::CapacityPlan> plan = tools::CreateCapacityPlan(
       cluster, demand, FromSeconds(3600 * arguments.recording_hours), arguments.cpu_factor);

@@ -28,7 +28,10 @@ Status PrintJoinUrls(const LocalCluster& cluster, const LocalClusterOptions& opt
                             .can_record = true,
                             .issue_time = now};
     const std::string token = CreateJoinToken(claims, cluster.GetKeys().token_key);
-    const Result<std::string> url = LoadLocalNodeUrl(options.data_directory, index % options.node_count);
+    // With several cells, the second guest is in the last.
+    const size_t node_index =
+        index * (options.cells.size() > 1 ? options.node_count - 1 : 1) % options.node_count;
+    const Result<std::string> url = LoadLocalNodeUrl(options.data_directory, node_index);
     if (!url) return url.GetError();
     fmt::print("\n  {}\n", FormatJoinUrl(*url, token));
   }
@@ -47,13 +50,29 @@ Status PrintJoinUrls(const LocalCluster& cluster, const LocalClusterOptions& opt
   return kOk;
 }
 
-Result<int> RunCluster(LocalClusterOptions options, bool has_node_count) {
-  if (const Result<ClusterLayout> layout = LoadClusterLayout(options.data_directory);
-      layout && !has_node_count) {
-    options.node_count = std::max(1, static_cast<int>(layout->http_addresses.size()));
-  }
+// Stored cells keep their nodes, unless the cluster is a single one and `has_node_count`.
+void SelectCells(LocalClusterOptions& options, const std::vector<std::string>& regions, bool has_node_count) {
+  const Result<ClusterLayout> layout = LoadClusterLayout(options.data_directory);
+  const std::vector<LocalCell> stored_cells = layout ? layout->cells : std::vector<LocalCell>();
+  for (const std::string& region : regions) options.cells.push_back({region, options.node_count});
+  if (regions.empty()) options.cells = stored_cells;
+  if (options.cells.empty()) options.cells = {{.node_count = options.node_count}};
+  for (size_t index = 0; index < std::min(stored_cells.size(), options.cells.size()); ++index)
+    options.cells[index].node_count = std::max(1, stored_cells[index].node_count);
+  if (has_node_count && options.cells.size() == 1) options.cells[0].node_count = options.node_count;
+  options.node_count = ClusterLayout{options.cells}.GetFirstNode(static_cast<int>(options.cells.size()));
+}
+
+Result<int> RunCluster(LocalClusterOptions options, const std::vector<std::string>& regions,
+                       bool has_node_count) {
+  SelectCells(options, regions, has_node_count);
+  const ClusterLayout layout{options.cells};
   fmt::print("Starting {} nodes and {} control hosts. Data and logs are in {}\n", options.node_count,
-             LocalCluster::kControlHostCount, options.data_directory.native());
+             LocalCluster::kControlHostCount * options.cells.size(), options.data_directory.native());
+  for (int index = 0; layout.HasDirectory() && index < std::ssize(layout.cells); ++index) {
+    fmt::print("Cell {} has the nodes {} to {}.\n", layout.GetCellName(index), layout.GetFirstNode(index),
+               layout.GetFirstNode(index + 1) - 1);
+  }
   std::fflush(stdout);
   Result<std::unique_ptr<LocalCluster>> cluster = LocalCluster::Start(options);
   if (!cluster) return cluster.GetError();
@@ -114,9 +133,23 @@ void AddUpCommand(CLI::App& app) {
   options->data_directory = kDefaultDataDirectory;
   up.option_defaults()->always_capture_default();
   up.add_option("--data-directory", options->data_directory, "Directory for keys, recordings and logs");
-  const CLI::Option* node_count =
-      up.add_option("--nodes", options->node_count, "Number of media nodes; a later start keeps it")
-          ->check(CLI::Range(1, 200));
+  const CLI::Option* node_count = up.add_option("--nodes", options->node_count,
+                                                "Number of media nodes in each cell; a later start keeps it")
+                                      ->check(CLI::Range(1, 200));
+  const auto regions = std::make_shared<std::vector<std::string>>();
+  const auto check_region = [](const std::string& name) {
+    // The name of its cells is longer.
+    const Status status = ValidateCellName(name + (name.empty() ? "" : "-00"));
+    return status ? std::string() : "the cell name " + status.GetError().message;
+  };
+  up.add_option("--regions", *regions,
+                "Run one cell for each name, such as eu,eu,us, and a directory. A later start keeps them, "
+                "and may append cells")
+      ->delimiter(',')
+      ->expected(1, 12)
+      ->always_capture_default(false)
+      ->default_str("")
+      ->check(check_region);
   up.add_option("--encoder-slots", options->encoder_slots,
                 "Encoder slots per node. Default: from its share of the cores")
       ->check(CLI::Range(0, 10'000));
@@ -150,7 +183,8 @@ void AddUpCommand(CLI::App& app) {
                          ->check(CLI::ExistingFile)
                          ->needs(webhook_url));
   AddNetworkOptions(up, options->network);
-  SetCommandHandler(up, [options, node_count] { return RunCluster(*options, node_count->count() > 0); });
+  SetCommandHandler(
+      up, [options, regions, node_count] { return RunCluster(*options, *regions, node_count->count() > 0); });
 }
 
 }  // namespace ronde

@@ -18,7 +18,7 @@ constexpr uint16_t kFirstPort = 20000;
 
 ControlHosts::ControlHosts(EventLoop& loop, int etcd_thread_count)
     : loop_(loop),
-      layout_(*PrepareClusterLayout(directory_.GetPath(), kHostCount, 0, kFirstPort, reservations_)),
+      layout_(*PrepareClusterLayout(directory_.GetPath(), {LocalCell()}, kFirstPort, reservations_)),
       member_addresses_(layout_.etcd_client_addresses.begin(), layout_.etcd_client_addresses.end()) {
   const std::filesystem::path tls_directory = directory_.GetPath() / kEtcdTlsDirectoryName;
   RONDE_CHECK(GenerateEtcdCertificates(tls_directory, member_addresses_).IsOk());

@@ -140,7 +140,7 @@ ApiTest::ApiTest(uint64_t seed, int encoder_slots, double burn_ns_per_pixel, int
           {.node_count = node_count, .encoder_slots = encoder_slots, .burn_ns_per_pixel = burn_ns_per_pixel},
           seed) {}
 
-ApiTest::ApiTest(const WorkloadCluster& config, uint64_t seed)
+ApiTest::ApiTest(const WorkloadCluster& config, uint64_t seed, bool has_cell_settings)
     : world_(seed),
       cluster_(world_, config, nullptr,
                [this](simulation::SimulatedHost& host) {
@@ -150,6 +150,7 @@ ApiTest::ApiTest(const WorkloadCluster& config, uint64_t seed)
                      .get();
                }),
       client_host_(cluster_.AddClientHost()) {
+  if (!has_cell_settings) cluster_.RemoveCellSettings();
   EXPECT_TRUE(cluster_.WaitUntilReady());
   world_.RunFor(1s);
 }

@@ -78,7 +78,7 @@ class ApiTest : public testing::Test {
                    double burn_ns_per_pixel = WorkloadCluster().burn_ns_per_pixel,
                    int node_count = kNodeCount);
   // `client_host_` is in no region. See CreateRegionalCluster.
-  explicit ApiTest(const WorkloadCluster& config, uint64_t seed = 1);
+  explicit ApiTest(const WorkloadCluster& config, uint64_t seed = 1, bool has_cell_settings = true);
 
   HttpResponse SendRequest(const HttpRequest& request);
   boost::json::value RequestJson(const std::string& method, const std::string& target,

@@ -45,8 +45,8 @@ double ComputeVideoRate(ClientKind kind, CompositeLayout view, int camera_count,
 }
 
 PeakDemand ComputeCallDemand(const RunPlan& plan, const PlannedCall& call,
-                             const std::vector<ClientIndex>& members) {
-  PeakDemand demand{.participant_count = static_cast<double>(members.size())};
+                             const std::vector<ClientIndex>& members, std::optional<int> region_index) {
+  PeakDemand demand;
   int camera_count = 0;
   int room_camera_count = 0;
   bool has_screen = false;
@@ -60,10 +60,13 @@ PeakDemand ComputeCallDemand(const RunPlan& plan, const PlannedCall& call,
   const CallGroup& group = plan.GetGroup(call);
   for (const ClientIndex index : members) {
     const PlannedClient& client = plan.clients[index];
+    if (region_index && client.region_index != *region_index) continue;
+    ++demand.participant_count;
     demand.sent_bits_per_second +=
         kSpeechBitsPerSecond + ComputeVideoRate(client.kind, group.view, camera_count - client.has_camera,
                                                 has_screen && !client.has_screen);
   }
+  if (region_index && group.home_region.value_or(plan.GetFirstRegion(call)) != *region_index) return demand;
   const auto add_encode = [&](const VideoFormat& format, double time_share) {
     demand.slot_count += time_share;
     demand.encoded_pixels_per_second += time_share * GetPixelRate(format);
@@ -96,7 +99,7 @@ PeakDemand ComputeCallDemand(const RunPlan& plan, const PlannedCall& call,
 
 }  // namespace
 
-PeakDemand ComputePeakDemand(const RunPlan& plan) {
+PeakDemand ComputePeakDemand(const RunPlan& plan, std::optional<int> region_index) {
   // Each second's difference from the one before it.
   std::vector<PeakDemand> differences(plan.workload.duration / 1s + 1);
   for (const PlannedCall& call : plan.calls) {
@@ -109,7 +112,7 @@ PeakDemand ComputePeakDemand(const RunPlan& plan) {
       std::ranges::copy_if(call.client_indexes, std::back_inserter(members), [&](ClientIndex index) {
         return plan.clients[index].join_time / 1s <= second && second < plan.clients[index].leave_time / 1s;
       });
-      const PeakDemand current = ComputeCallDemand(plan, call, members);
+      const PeakDemand current = ComputeCallDemand(plan, call, members, region_index);
       for (const auto figure : kFigures) differences.at(second).*figure += current.*figure - previous.*figure;
       previous = current;
     }
@@ -121,6 +124,11 @@ PeakDemand ComputePeakDemand(const RunPlan& plan) {
       peak.*figure = std::max(peak.*figure, current.*figure += difference.*figure);
   }
   return peak;
+}
+
+PeakDemand DivideDemand(PeakDemand demand, int part_count) {
+  for (const auto figure : kFigures) demand.*figure /= part_count;
+  return demand;
 }
 
 }  // namespace ronde::tools

@@ -15,7 +15,11 @@ struct PeakDemand {
   double recorded_bits_per_second = 0;  // Of all copies.
 };
 
-// Returns each figure's maximum over the seconds of the run.
-PeakDemand ComputePeakDemand(const RunPlan& plan);
+// Returns each figure's maximum over the seconds of the run. With `region_index`, it counts the clients in
+// that region, and the encodes and recordings of the calls that have their home there.
+PeakDemand ComputePeakDemand(const RunPlan& plan, std::optional<int> region_index = std::nullopt);
+
+// Returns the demand of one of `part_count` equal parts.
+PeakDemand DivideDemand(PeakDemand demand, int part_count);
 
 }  // namespace ronde::tools

@@ -145,19 +145,21 @@ void SimulatedCluster::StartNode(int node_index) {
         return host.BindDatagramSocket(port);
       }};
   process.node.emplace(
-      NodeConfig{.node_id = static_cast<NodeId>(node_index),
-                 .zone = fmt::format("zone-{}", layout_.GetZoneOfNode(node_index)),
-                 .cell_name = directory_ ? layout_.GetCell(layout_.GetCellOfNode(node_index)).name : "",
-                 .public_url = "http://" + host.GetAddress(kHttpPort).ToString(),
-                 .peer_address = host.GetAddress(kPeerPort),
-                 .monitor_addresses = control_plane.GetMonitorAddresses(),
-                 .encoder_slots = config_.encoder_slots,
-                 .encoder_kind = EncoderKind::kSynthetic,
-                 .burn_ns_per_pixel = config_.burn_ns_per_pixel,
-                 .mix_observer = CopySpeechStamps,
-                 .placement = config_.GetNodePlacement(),
-                 .webhook_secret = std::string(kWebhookSecret),
-                 .recording_retention = config_.recording_retention},
+      NodeConfig{
+          .node_id = static_cast<NodeId>(node_index),
+          .zone = fmt::format("zone-{}", layout_.GetZoneOfNode(node_index)),
+          .cell_name = directory_ && !cells_without_settings_.contains(layout_.GetCellOfNode(node_index))
+                           ? layout_.GetCell(layout_.GetCellOfNode(node_index)).name
+                           : "",
+          .public_url = "http://" + host.GetAddress(kHttpPort).ToString(),
+          .peer_address = host.GetAddress(kPeerPort),
+          .monitor_addresses = control_plane.GetMonitorAddresses(),
+          .encoder_slots = config_.encoder_slots,
+          .encoder_kind = EncoderKind::kSynthetic,
+          .burn_ns_per_pixel = config_.burn_ns_per_pixel,
+          .mix_observer = CopySpeechStamps,
+          .placement = config_.GetNodePlacement(),
+          .webhook_secret = std::string(kWebhookSecret), .recording_retention = config_.recording_retention},
       node.keys,
       NodeEnvironment{host,
                       *process.webrtc_server,
@@ -266,6 +268,20 @@ void SimulatedCluster::SetRegionPartitioned(int region_index, bool is_partitione
   WorkloadEvent& event = region_partitions_[region_index];
   event = {.action = EventAction::kPartitionRegion, .region_index = region_index};
   RONDE_CHECK(SetDeploymentFault(event, UINT32_MAX - region_index, is_partitioned).IsOk());
+}
+
+void SimulatedCluster::RemoveCellSettings() {
+  for (int cell_index = 0; cell_index < layout_.CountCells(); ++cell_index) {
+    cells_without_settings_.insert(cell_index);
+    control_planes_[cell_index].SetCellSettingsUsed(false);
+    KillCell(cell_index);
+    RestartCell(cell_index);
+  }
+}
+
+void SimulatedCluster::AddCellSettings(int cell_index) {
+  cells_without_settings_.erase(cell_index);
+  control_planes_.at(cell_index).SetCellSettingsUsed(true);
 }
 
 void SimulatedCluster::KillCell(int cell_index) {

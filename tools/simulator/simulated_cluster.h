@@ -59,6 +59,11 @@ class SimulatedCluster : public ClusterDriver {
   void SetRegionPartitioned(int region_index, bool is_partitioned);
   void SetDirectoryKilled(bool is_killed) { directory_.value().SetKilled(is_killed); }
 
+  // Makes each cell a cluster of its own. Call it before the world runs.
+  void RemoveCellSettings();
+  // Gives the cell's nodes and monitors their settings back, for their next starts.
+  void AddCellSettings(int cell_index);
+
   // Restores the first cell's etcd. The nodes keep running. Recordings are then unavailable until POST
   // /v1/cluster/restore has completed.
   void RestoreBackup(const simulation::SimulatedMetadataService::Snapshot& backup);
@@ -127,6 +132,7 @@ class SimulatedCluster : public ClusterDriver {
   std::optional<SimulatedDirectory> directory_;       // Absent with one cell.
   std::deque<SimulatedControlPlane> control_planes_;  // By cell.
   std::deque<NodeHost> nodes_;
+  std::set<int> cells_without_settings_;
   std::map<int, WorkloadEvent> region_partitions_;  // Of `SetRegionPartitioned`.
   std::optional<simulation::SimulatedMetadataService::Snapshot> metadata_backup_;
 };

@@ -47,7 +47,7 @@ void SimulatedControlPlane::StartMonitor(int host_index) {
                           *process.messenger, host.GetMetadataStore(), control_host.counters);
   process.proxy.emplace(host, host.GetMetadataStore(), control_host.counters);
   process.proxy_server.emplace(*process.messenger, *process.proxy, ProxyServer::Executors());
-  if (directory_ != nullptr) {
+  if (directory_ != nullptr && uses_cell_settings_) {
     process.directory_gateway.emplace(cell_, host, *process.messenger, host.GetMetadataStore(),
                                       directory_->GetClient(host), control_host.counters);
     process.view_mirror.emplace(cell_, host, *process.messenger, host.GetMetadataStore());

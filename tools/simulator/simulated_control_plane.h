@@ -32,6 +32,7 @@ class SimulatedControlPlane {
 
   // For the monitors that start from now on. `directory` must outlive this object.
   void SetCell(CellRecord cell, SimulatedDirectory& directory);
+  void SetCellSettingsUsed(bool is_used) { uses_cell_settings_ = is_used; }
   void StartMonitors();
   void ReplaceKeys(const ClusterKeys& keys);
   void KillHost(int host_index);
@@ -76,6 +77,7 @@ class SimulatedControlPlane {
   std::deque<ControlHost> hosts_;
   CellRecord cell_;
   SimulatedDirectory* directory_ = nullptr;
+  bool uses_cell_settings_ = true;
   bool is_metadata_stopped_ = false;
   std::optional<int> leader_index_ = 0;
   uint32_t cluster_generation_ = 0;

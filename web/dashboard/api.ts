@@ -1,6 +1,8 @@
 // The fields of docs/integrate/openapi.json that the dashboard shows.
 
 export interface Page {
+  /** Only in a deployment of cells. */
+  unreachable_cells?: string[];
   next_start_after: string | null;
 }
 
@@ -31,9 +33,11 @@ export interface Cluster {
   are_monitors_reachable: boolean;
   is_metadata_store_reachable: boolean;
   unreachable_nodes: number[];
+  unreachable_cells?: string[];
 }
 
 export interface ClusterNode {
+  cell?: string;
   node_id: number;
   zone: string;
   public_url: string;
@@ -43,6 +47,7 @@ export interface ClusterNode {
 }
 
 export interface Call {
+  cell?: string;
   call_id: string;
   state: string;
   controller_node: number | null;

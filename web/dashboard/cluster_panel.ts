@@ -1,12 +1,13 @@
 import { createAlert, createElement, createFigure, formatNumber, showContent } from "../common/elements";
 import { getElement } from "../page/dom";
 import { type ApiClient, ApiError, type Cluster } from "./api";
-import { formatNodeCount, formatNodeIds, formatTime } from "./format";
+import { formatNodeCount, formatNodeIds, formatTime, formatZone } from "./format";
 import { NodePanel, RETIRED_STATES } from "./node_panel";
 import { Poller } from "./poller";
 
 function createFigures(cluster: Cluster): HTMLElement[] {
-  const { load, node_counts_by_state: counts, is_metadata_store_reachable: isComplete } = cluster;
+  const { load, node_counts_by_state: counts } = cluster;
+  const isComplete = cluster.is_metadata_store_reachable && !cluster.unreachable_cells?.length;
   const readyCount = counts.ready ?? 0;
   const expectedCount = cluster.node_count + cluster.failed_nodes.length;
   const otherStates = Object.entries(counts).filter(([state]) => state !== "ready");
@@ -48,10 +49,13 @@ function createFigures(cluster: Cluster): HTMLElement[] {
 function createClusterAlerts(cluster: Cluster): HTMLElement[] {
   const {
     unreachable_nodes: unreachableIds,
+    unreachable_cells: unreachableCells = [],
     failed_nodes: failedIds,
     node_counts_by_state: counts,
   } = cluster;
   const texts = [
+    unreachableCells.length > 0 &&
+      `No answer from cell ${unreachableCells.join(", ")}. Its nodes, calls and recordings are not shown.`,
     unreachableIds.length > 0 &&
       `No answer from ${formatNodeIds(unreachableIds)}. The figures are incomplete.`,
     failedIds.length > 0 && `Failed: ${formatNodeIds(failedIds)}.`,
@@ -100,7 +104,7 @@ export class ClusterPanel {
     const nodes = this.nodePanel
       .listNodes("ready")
       .filter((node) => node.node_id !== this.cluster.answering_node && /^https?:\/\//.test(node.public_url));
-    return [...new Map(nodes.map((node) => [node.zone, node])).values()].map((node) =>
+    return [...new Map(nodes.map((node) => [formatZone(node), node])).values()].map((node) =>
       createElement(
         "a",
         { href: `${node.public_url.replace(/\/$/, "")}/dashboard` },

@@ -26,3 +26,7 @@ export function createCallLink(callId: string): HTMLElement {
 export function formatNodeCount(nodeCount: number, isComplete: boolean): string {
   return `${formatNumber(nodeCount)}${isComplete ? "" : " or more"}`;
 }
+
+export function formatZone({ cell, zone }: { cell?: string; zone: string }): string {
+  return cell === undefined ? zone : `${cell}, ${zone}`;
+}

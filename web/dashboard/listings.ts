@@ -30,7 +30,7 @@ export function startCallListing(api: ApiClient): void {
         createCallLink(call.call_id),
         call.state,
         formatNumber(call.participant_count),
-        `${call.controller_node ?? "–"}`,
+        `${call.controller_node ?? "–"}${call.cell === undefined ? "" : ` in ${call.cell}`}`,
         call.refused_rendition_count > 0
           ? createBadge(`${call.refused_rendition_count} refused`, "warning")
           : `${call.rendition_count}`,

@@ -1,7 +1,7 @@
 import { createAlert, createElement, formatNumber, type Severity, showContent } from "../common/elements";
 import { getElement } from "../page/dom";
 import type { ApiClient, ClusterNode, Page } from "./api";
-import { formatNodeCount } from "./format";
+import { formatNodeCount, formatZone } from "./format";
 import { startPanel } from "./poller";
 
 /** Above this count, the cells are too small for the node IDs. */
@@ -22,8 +22,9 @@ function getSeverity({ state, load }: ClusterNode): Severity {
   return load ? "warning" : "error";
 }
 
-function describeNode({ node_id, zone, state, slots_total, load }: ClusterNode): string {
-  const summary = `Node ${node_id} in ${zone}: ${state.replace("_", " ")}`;
+function describeNode(node: ClusterNode): string {
+  const { node_id, state, slots_total, load } = node;
+  const summary = `Node ${node_id} in ${formatZone(node)}: ${state.replace("_", " ")}`;
   if (!load) return summary;
   return (
     `${summary}, ${load.slots_used} of ${slots_total} slots, ${load.participant_count} participants, ` +
@@ -117,8 +118,9 @@ export class NodePanel {
   #showNodes(isComplete: boolean): void {
     const nodesByZone = new Map<string, ClusterNode[]>();
     for (const node of this.listNodes()) {
-      if (!nodesByZone.has(node.zone)) nodesByZone.set(node.zone, []);
-      nodesByZone.get(node.zone)!.push(node);
+      const zone = formatZone(node);
+      if (!nodesByZone.has(zone)) nodesByZone.set(zone, []);
+      nodesByZone.get(zone)!.push(node);
     }
     const zones = [...nodesByZone.keys()].sort();
     showContent("nodes", ...zones.map((zone) => createZone(zone, nodesByZone.get(zone)!, isComplete)));

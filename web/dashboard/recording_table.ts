@@ -15,9 +15,10 @@ export function createHealthBadge({ health, not_saving_reason: reason }: Recordi
 }
 
 export function createListingAlerts(pages: RecordingPage[]): HTMLElement[] {
-  return pages.every((page) => page.is_complete)
-    ? []
-    : [createAlert("warning", "Recordings may be missing: a record in etcd cannot be read.")];
+  if (pages.every((page) => page.is_complete)) return [];
+  const cell = pages.flatMap((page) => page.unreachable_cells ?? []).at(0);
+  const cause = cell === undefined ? "a record in etcd cannot be read" : `cell ${cell} did not answer`;
+  return [createAlert("warning", `Recordings may be missing: ${cause}.`)];
 }
 
 /** Each row links to the gaps of its recording. */

@@ -184,6 +184,9 @@ void CallCoordinator::HandleCommand(const CommandRequest& request, std::optional
     };
     return AddCommand(request, deadline, create_command, std::move(callback));
   }
+  if (std::holds_alternative<Barrier>(request.action))
+    return AddCommand(
+        request, deadline, [](const CallRecord&) { return CallCommand{Barrier()}; }, std::move(callback));
   if (const auto* upload = std::get_if<ReportUpload>(&request.action))
     return AddCommand(
         request, deadline, [upload = *upload](const CallRecord&) { return CallCommand{upload}; },

@@ -25,7 +25,9 @@ struct CommandResponse {
 struct CommandRequest {
   static constexpr MessageType kType{"call.command", Lane::kControl};
   using Response = CommandResponse;
-  using Action = std::variant<ChangeSettings, RecordingStartRequest, RecordingStopRequest, ReportUpload>;
+  // A Barrier gives a call without a head one, and so a home.
+  using Action =
+      std::variant<ChangeSettings, RecordingStartRequest, RecordingStopRequest, ReportUpload, Barrier>;
 
   CallId call_id;
   Action action;

@@ -29,11 +29,12 @@ Error MakeMovingError(const CallId& call_id) {
 }  // namespace
 
 ControllerService::ControllerService(const ControllerContext& context, RecordingService& recording_service,
-                                     MetadataStore& metadata_store, bool has_webhooks)
+                                     MetadataStore& metadata_store, bool has_webhooks,
+                                     HomeClaimer* home_claimer)
     : context_(context),
       recording_service_(recording_service),
       store_context_{context.scheduler, context.membership, metadata_store, recording_service.GetCatalog(),
-                     context.counters,  has_webhooks},
+                     context.counters,  has_webhooks,       home_claimer},
       maintenance_timer_(context.scheduler, [this] { RunMaintenance(); }) {
   context_.metadata_store = &metadata_store;
   context_.speaker_orders = &speaker_orders_;
@@ -268,6 +269,9 @@ void ControllerService::ObserveRecordings() {
   };
   const auto report_upload = [this](const RecordingId& recording_id, const UploadedCopy& copy,
                                     std::function<void(Status)> callback) {
+    // The call may have had another home since the recording.
+    if (store_context_.home_claimer != nullptr)
+      return store_context_.home_claimer->ReportUploadAtHome({recording_id, copy}, std::move(callback));
     tasks_.AddTask(ExecuteCommand(context_, *ParseCallId(recording_id), ReportUpload{recording_id, copy}),
                    [callback = std::move(callback)](const Result<CommandResponse>& response) {
                      callback(response ? kOk : Status(response.GetError()));

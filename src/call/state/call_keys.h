@@ -42,6 +42,10 @@ std::string GetOutboxKey(const CallId& call_id, uint64_t sequence);
 // Exceeds each sequence number that a call has used up to `epoch`, also before its head was deleted, because
 // a transaction uses fewer than 1,024.
 inline uint64_t GetMinSequence(Epoch epoch) { return ToInteger(epoch) << 10; }
+// Exceeds the numbers that the call has used in another cell, whose revisions are unrelated.
+inline uint64_t GetMinSequence(WallTime now) {
+  return static_cast<uint64_t>(now.time_since_epoch().count()) << 8;
+}
 
 // Returns the writes that turn the stored `record` into the result of `changes`, without events and records
 // of recordings.

@@ -5,6 +5,8 @@
 #include "call/protocol/control_plane_error.h"
 #include "call/state/apply_command.h"
 #include "call/state/call_keys.h"
+#include "cluster/cells/call_directory.h"
+#include "cluster/cells/directory_keys.h"
 #include "cluster/membership/membership_keys.h"
 
 // See base/io/task.h for why no temporary is part of a co_await expression.
@@ -197,8 +199,10 @@ CallStore::Batch CallStore::PrepareBatch() {
   const NodeIdentity self = membership.GetSelf().identity;
   const CallHead& head = committed_.head;
   if (head.controller != self || needs_fence_) {
-    const CallCommand claim{ClaimCall{self, membership.IsRevoked(head.controller),
-                                      GetMinSequence(membership.MakeEpoch(read_revision_))}};
+    uint64_t min_sequence = GetMinSequence(membership.MakeEpoch(read_revision_));
+    if (context_.home_claimer != nullptr)
+      min_sequence = std::max(min_sequence, GetMinSequence(context_.scheduler.GetWallTime()));
+    const CallCommand claim{ClaimCall{self, membership.IsRevoked(head.controller), min_sequence}};
     std::ignore = AddCommand(batch, claim);
     // A call that is only read, and has no timeout pending, needs no controller.
     batch.needs_write = head.IsActive() || needs_fence_ || !is_usable_;
@@ -254,11 +258,31 @@ MetadataTransaction CallStore::CreateTransaction() const {
                          MakeRegisteredCondition(context_.membership.GetSelf().identity)}};
 }
 
+Task<Status> CallStore::AddHomeClaim(MetadataTransaction& transaction) {
+  if (context_.home_claimer == nullptr) {
+    // Once the cell has joined a deployment, a node that does not know of it must create no call.
+    transaction.conditions.push_back({std::string(kSweepKey), 0});
+    co_return kOk;
+  }
+  const Status status = co_await context_.home_claimer->ClaimHome(call_id_, transaction);
+  if (status) co_return kOk;
+  needs_read_ = true;
+  // No head of this cell can appear now, so an earlier transaction needs no fence.
+  if (IsWrongHome(status.GetError())) needs_fence_ = false;
+  if (!status.GetError().cause.empty() || status.GetError().code != ErrorCode::kUnavailable)
+    FailRequests(status.GetError());
+  co_return status;
+}
+
 Task<Result<bool>> CallStore::CommitBatch(const Batch& batch) {
   const CallChanges& changes = batch.changes;
   MetadataTransaction transaction = CreateTransaction();
   transaction.priority = batch.priority;
   if (batch.needs_write) transaction.writes = CreateCallWrites(call_id_, committed_, changes);
+  if (batch.needs_write && head_revision_ == 0) {
+    const Status status = co_await AddHomeClaim(transaction);
+    if (!status) co_return status.GetError();
+  }
   if (batch.needs_write && context_.has_webhooks && !changes.events.empty())
     transaction.writes.push_back(
         {GetOutboxKey(call_id_, changes.head.sequence), OutboxFormat::Encode({changes.events})});

@@ -9,6 +9,7 @@
 #include "base/io/task.h"
 #include "call/state/call_changes.h"
 #include "call/state/call_commands.h"
+#include "call/state/home_claimer.h"
 #include "cluster/membership/membership.h"
 #include "recording/catalog/recording_catalog.h"
 
@@ -23,6 +24,7 @@ struct CallStoreContext {
   Counters& counters;
   // Without webhooks, no outbox entry is written.
   bool has_webhooks = false;
+  HomeClaimer* home_claimer = nullptr;  // Null unless the cell is part of a deployment.
 };
 
 // Commits the commands of one call, for its controller. One transaction is in flight, and waiting commands
@@ -93,6 +95,8 @@ class CallStore {
   // Adds the records that `edits` change to `transaction`, and returns them.
   Task<Result<std::vector<StoredRecording>>> AddRecordingWrites(const std::vector<RecordingEdit>& edits,
                                                                 MetadataTransaction& transaction);
+  // Adds what a transaction needs to create the head.
+  Task<Status> AddHomeClaim(MetadataTransaction& transaction);
   // Returns false if a condition did not hold.
   Task<Result<bool>> CommitBatch(const Batch& batch);
   Task<Result<bool>> DeleteHead();

@@ -19,6 +19,14 @@ Error MakeWrongHomeError(const CallId& call_id) {
 
 bool IsWrongHome(const Error& error) { return error.cause == kWrongHomeCause; }
 
+Error MakeCellError(const CellTable& table, CellId cell_id, const Error& cause) {
+  const CellRecord* cell = table.FindCell(cell_id);
+  return {ErrorCode::kUnavailable,
+          fmt::format("cell={} is unavailable: {}",
+                      cell != nullptr ? cell->name : fmt::to_string(ToInteger(cell_id)), cause.message),
+          1s, "cell_unavailable"};
+}
+
 std::string_view GetRegionOfCall(std::string_view call_id) {
   call_id = RemoveTenant(call_id);
   const size_t end = call_id.find('.');

@@ -42,6 +42,9 @@ class CallDirectory {
 Error MakeWrongHomeError(const CallId& call_id);
 bool IsWrongHome(const Error& error);
 
+// For a request that `cell_id` has not answered because of `cause`. Its outcome is unknown.
+Error MakeCellError(const CellTable& table, CellId cell_id, const Error& cause);
+
 // Returns NAME for an ID of the form "region-NAME.REST" after any tenant, and otherwise an empty text. The
 // home of such a call is always in that region, whose cells agree on it without the directory.
 std::string_view GetRegionOfCall(std::string_view call_id);

@@ -66,14 +66,25 @@ DirectoryGateway::DirectoryGateway(CellRecord cell, Scheduler& scheduler, Messen
           })),
       request_handler_(messenger.RegisterRequestHandler<DirectoryRequest>(
           [this](const MessageSender&, DirectoryRequest request, const auto& responder) {
-            if (!status_) return responder(status_.GetError());
-            // A directory that has lost its data must not report a call as absent.
-            request.transaction.conditions.push_back(
-                {std::string(kDirectoryTableKey), 0, MetadataCondition::Comparison::kNotEqual});
-            batcher_.AddTransaction(std::move(request.transaction), responder);
+            ForwardTransaction(std::move(request.transaction), responder);
           })),
       tasks_(scheduler) {
   timer_.StartAfter({});
+}
+
+void DirectoryGateway::ForwardTransaction(MetadataTransaction transaction, MetadataStore::Callback callback) {
+  if (!status_) return callback(status_.GetError());
+  // A directory that has lost its data must neither grant a claim nor report one as absent.
+  transaction.conditions.push_back(
+      {std::string(kDirectoryMarkerKey), 0, MetadataCondition::Comparison::kNotEqual});
+  transaction.reads.push_back({std::string(kDirectoryMarkerKey)});
+  batcher_.AddTransaction(
+      std::move(transaction), [callback = std::move(callback)](Result<MetadataResponse> response) {
+        if (response && response->reads.back().empty())
+          return callback(Error{ErrorCode::kUnavailable, "the directory has lost its data"});
+        if (response) response->reads.pop_back();
+        callback(std::move(response));
+      });
 }
 
 void DirectoryGateway::StartSynchronization() {
@@ -114,6 +125,7 @@ Task<Result<bool>> DirectoryGateway::SynchronizeTable() {
     if (*has_changed) {
       transaction.conditions.push_back({table_key, GetKeyRevision(table_read->reads[0])});
       transaction.writes.push_back({table_key, CellTableFormat::Encode(*table)});
+      transaction.writes.push_back({std::string(kDirectoryMarkerKey), ""});
       const Result<bool> is_committed = co_await CommitTransaction(directory_, transaction);
       if (!is_committed || !*is_committed) co_return is_committed;
     }

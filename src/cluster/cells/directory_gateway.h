@@ -20,6 +20,7 @@ class DirectoryGateway {
                    BatchMetadataStore& directory, Counters& counters);
 
  private:
+  void ForwardTransaction(MetadataTransaction transaction, MetadataStore::Callback callback);
   void StartSynchronization();
   // Returns false if another monitor has written first.
   Task<Result<bool>> SynchronizeTable();

@@ -3,6 +3,7 @@
 // The keys of a deployment. In the directory, which is an etcd that spans the regions:
 //
 //   /ronde/directory/table                    StoredCellTable
+//   /ronde/directory/marker                   empty; it exists with the table, and is cheaper to read
 //   /ronde/directory/homes/<call_id>          the CellId of the cell that has claimed the call
 //   /ronde/directory/claims/<cell>/<call_id>  empty; an index, written together with the claim
 //
@@ -19,6 +20,7 @@
 namespace ronde {
 
 inline constexpr std::string_view kDirectoryTableKey = "/ronde/directory/table";
+inline constexpr std::string_view kDirectoryMarkerKey = "/ronde/directory/marker";
 inline constexpr std::string_view kCellTableCopyKey = "/ronde/cells/table";
 inline constexpr std::string_view kSweepKey = "/ronde/cells/sweep";
 inline constexpr std::string_view kIntentPrefix = "/ronde/cells/intents/";

@@ -163,7 +163,8 @@ std::vector<std::string> HttpRouter::ListRoutes() const {
   return descriptions;
 }
 
-void HttpRouter::HandleRequest(HttpRequest request, HttpResponder responder) const {
+void HttpRouter::HandleRequest(HttpRequest request, HttpResponder responder,
+                               const Interceptor& interceptor) const {
   const auto url = boost::urls::parse_origin_form(request.target);
   if (!url) {
     return responder(
@@ -188,9 +189,9 @@ void HttpRouter::HandleRequest(HttpRequest request, HttpResponder responder) con
         route.access == Access::kApiKey ? AuthenticateRequest(request, api_key_) : nullptr;
     if (!key) return responder(MakeErrorResponse(key.GetError()));
     ApiRequest api_request{.path_parameters = std::move(*path_parameters),
-                           .body = std::move(request.body),
+                           .body = interceptor ? request.body : std::move(request.body),
                            .bearer_credential = std::move(credential),
-                           .content_type = std::move(request.content_type)};
+                           .content_type = request.content_type};
     for (const auto& parameter : url->params()) api_request.query_parameters[parameter.key] = parameter.value;
     if (const Status status =
             *key != nullptr ? AuthorizeRequest(**key, FormatRoute(route.method, route.segments), api_request)
@@ -204,6 +205,9 @@ void HttpRouter::HandleRequest(HttpRequest request, HttpResponder responder) con
           return responder(MakeErrorResponse(MakeUnknownNameError("query parameter", name)));
       }
     }
+    if (interceptor)
+      return interceptor(FormatRoute(route.method, route.segments), std::move(request), api_request,
+                         std::move(responder));
     return route.handler(api_request, std::move(responder));
   }
 

@@ -51,6 +51,11 @@ class HttpRouter {
   enum class Access { kApiKey, kPublic };
   using Handler = std::function<void(const ApiRequest& request, HttpResponder responder)>;
 
+  // Gets each request that has passed the router's checks, instead of its handler. `route` is "METHOD
+  // path_pattern".
+  using Interceptor = std::function<void(std::string_view route, HttpRequest original,
+                                         const ApiRequest& request, HttpResponder responder)>;
+
   explicit HttpRouter(KeyRing api_key) : api_key_(std::move(api_key)) {}
 
   // A segment "{name}" of `path_pattern` matches any nonempty segment: "/v1/recordings/{id}/stop".
@@ -61,7 +66,7 @@ class HttpRouter {
   void AddTaskRoute(std::string method, std::string_view path_pattern, TaskSet& tasks,
                     std::function<Task<Result<boost::json::object>>(ApiRequest)> handler);
 
-  void HandleRequest(HttpRequest request, HttpResponder responder) const;
+  void HandleRequest(HttpRequest request, HttpResponder responder, const Interceptor& interceptor = {}) const;
   // Returns "METHOD path_pattern" for each route.
   std::vector<std::string> ListRoutes() const;
 

@@ -28,6 +28,8 @@ struct Permission {
 constexpr auto kPermissions = std::to_array<Permission>({
     {"GET /metrics", Scope::kMetrics, TenantRule::kNoTenant},
     {"GET /v1/cluster", Scope::kClusterRead, TenantRule::kNoTenant},
+    {"GET /v1/cells", Scope::kClusterRead, TenantRule::kNoTenant},
+    {"POST /v1/cells/*", Scope::kClusterWrite, TenantRule::kNoTenant},
     {"GET /v1/node*", Scope::kClusterRead, TenantRule::kNoTenant},
     {"POST /v1/nodes/*", Scope::kClusterWrite, TenantRule::kNoTenant},
     {"DELETE /v1/nodes/*", Scope::kClusterWrite, TenantRule::kNoTenant},

@@ -10,9 +10,6 @@
 namespace ronde {
 namespace {
 
-constexpr std::string_view kKeyPrefix = "/ronde/sip-pins/v1/";
-// Empty. Writing it confirms every stored PIN.
-constexpr std::string_view kConfirmationKey = "/ronde/sip-pin-confirmation";
 // Each new PIN checks this many keys that follow its random key, and as many of the lowest, which follow few
 // others. A PIN has up to two keys, so about a tenth of the stored ones has expired.
 constexpr int kSweptKeyCount = 32;
@@ -49,7 +46,7 @@ auto ComputeMac(std::string_view purpose, ByteView input, std::string_view token
 }
 
 std::string FormatKey(ByteView mac) {
-  return fmt::format("{}{:02x}", kKeyPrefix, fmt::join(mac.first(16), ""));
+  return fmt::format("{}{:02x}", kShortPinPrefix, fmt::join(mac.first(16), ""));
 }
 
 std::string ComputeKey(std::string_view pin, std::string_view token_key) {
@@ -57,7 +54,7 @@ std::string ComputeKey(std::string_view pin, std::string_view token_key) {
 }
 
 std::vector<MetadataRange> ListPinReads(const std::vector<std::string>& pin_keys) {
-  std::vector<MetadataRange> reads = {{std::string(kConfirmationKey)}};
+  std::vector<MetadataRange> reads = {{std::string(kPinConfirmationKey)}};
   for (const std::string& key : pin_keys) reads.push_back({key});
   return reads;
 }
@@ -113,8 +110,8 @@ void ShortPinStore::StorePin(const PinRequest& request, WallTime expiry_time, in
   const std::string pin = DerivePin(seed, request.digit_count, current_key);
   const std::string key = ComputeKey(pin, current_key);
   MetadataTransaction transaction{.writes = {{key, ShortPinFormat::Encode({request.call_id, expiry_time})}},
-                                  .reads = {{std::string(kKeyPrefix), true, key, kSweptKeyCount},
-                                            {std::string(kKeyPrefix), true, "", kSweptKeyCount}}};
+                                  .reads = {{std::string(kShortPinPrefix), true, key, kSweptKeyCount},
+                                            {std::string(kShortPinPrefix), true, "", kSweptKeyCount}}};
   if (!request.idempotency_key.empty())
     transaction.writes.push_back({ComputeRequestKey(request, current_key),
                                   PinRequestFormat::Encode({request.call_id, expiry_time, seed})});
@@ -286,7 +283,7 @@ void ShortPinStore::ConfirmPin(std::string_view pin, const CallId& call_id,
 }
 
 void ShortPinStore::ConfirmAllPins(std::function<void(Status)> callback) {
-  CommitWrites({.writes = {{std::string(kConfirmationKey), ""}}}, std::move(callback));
+  CommitWrites({.writes = {{std::string(kPinConfirmationKey), ""}}}, std::move(callback));
 }
 
 void ShortPinStore::CommitWrites(MetadataTransaction transaction, std::function<void(Status)> callback) {

@@ -13,6 +13,9 @@ namespace ronde {
 
 inline constexpr size_t kMinShortPinSize = 6;
 inline constexpr size_t kMaxShortPinSize = 12;
+inline constexpr std::string_view kShortPinPrefix = "/ronde/sip-pins/v1/";
+// Empty. Writing it confirms every stored PIN.
+inline constexpr std::string_view kPinConfirmationKey = "/ronde/sip-pin-confirmation";
 
 struct PinRequest {
   CallId call_id;
@@ -37,6 +40,8 @@ class ShortPinStore {
   // A PIN that was last written before `min_revision` is suspended: it admits nobody until it is confirmed.
   ShortPinStore(Scheduler& scheduler, MetadataStore& metadata_store, KeyRing token_key,
                 Revision min_revision = 0);
+
+  void SetMinRevision(Revision min_revision) { min_revision_ = min_revision; }
 
   // Each callback runs once, unless this object is destroyed first.
   void IssuePin(const PinRequest& request, WallTime expiry_time,
@@ -82,7 +87,7 @@ class ShortPinStore {
   Scheduler& scheduler_;
   MetadataStore& metadata_store_;
   const KeyRing token_key_;
-  const Revision min_revision_;
+  Revision min_revision_;
   // One runs at a time: of concurrent wrong PINs, only one could be counted.
   std::deque<Lookup> lookups_;
   CallbackGuard guard_;

@@ -23,20 +23,60 @@ std::string ReadNonEmptyString(TomlReader& reader, std::string_view key) {
   return text;
 }
 
+// `prefix` is "etcd" or "directory".
+std::optional<TlsClient> ReadEtcdTls(TomlReader& reader, const Path& directory, const std::string& prefix,
+                                     const std::vector<HostAddress>& addresses) {
+  const std::string key = prefix + "_tls_directory";
+  if (reader.HasKey(key)) {
+    const auto tls = LoadEtcdTls(directory / ReadNonEmptyString(reader, key));
+    if (tls) return *tls;
+    reader.ReportError(key, tls.GetError().message);
+  } else if (!std::ranges::all_of(addresses, &HostAddress::IsLoopback)) {
+    reader.ReportError(prefix + "_addresses",
+                       fmt::format("an address other than loopback needs mutual TLS: set {} to the "
+                                   "directory \"client\" from `ronde config generate-etcd-certificates`",
+                                   key));
+  }
+  return std::nullopt;
+}
+
 ClusterAccess ReadClusterAccess(TomlReader& reader, const Path& directory) {
   ClusterAccess access{directory / ReadNonEmptyString(reader, "key_file"),
                        ReadHostAddresses(reader, "etcd_addresses"),
                        ReadAddresses(reader, "monitor_addresses")};
-  if (reader.HasKey("etcd_tls_directory")) {
-    const auto tls = LoadEtcdTls(directory / ReadNonEmptyString(reader, "etcd_tls_directory"));
-    if (tls) access.etcd_tls = *tls;
-    if (!tls) reader.ReportError("etcd_tls_directory", tls.GetError().message);
-  } else if (!std::ranges::all_of(access.etcd_addresses, &HostAddress::IsLoopback)) {
-    reader.ReportError("etcd_addresses",
-                       "an address other than loopback needs mutual TLS: set etcd_tls_directory to the "
-                       "directory \"client\" from `ronde config generate-etcd-certificates`");
-  }
+  access.etcd_tls = ReadEtcdTls(reader, directory, "etcd", access.etcd_addresses);
   return access;
+}
+
+std::string ReadCellName(TomlReader& reader, std::string_view key) {
+  std::string name = reader.ReadString(key);
+  if (const Status status = ValidateCellName(name); !status && reader.HasKey(key))
+    reader.ReportError(key, status.GetError().message);
+  return name;
+}
+
+CellConfig ReadCellConfig(TomlReader reader, const Path& directory, const ClusterAccess& cluster) {
+  constexpr size_t kMaxUrlCount = 8;
+  CellConfig cell{{.name = ReadCellName(reader, "name"), .region = ReadCellName(reader, "region")},
+                  ReadHostAddresses(reader, "directory_addresses")};
+  const int64_t first_node_id = reader.ReadInteger("first_node_id", 0, INT32_MAX);
+  cell.record.first_node_id = static_cast<NodeId>(first_node_id);
+  cell.record.last_node_id =
+      static_cast<NodeId>(reader.ReadInteger("last_node_id", first_node_id, INT32_MAX));
+  cell.record.monitor_addresses = cluster.monitor_addresses;
+  cell.record.public_urls = reader.ReadStrings("public_urls");
+  const auto is_origin = [](const std::string& url) {
+    return (url.starts_with("https://") || url.starts_with("http://")) && std::ranges::count(url, '/') == 2 &&
+           !url.ends_with('/');
+  };
+  const std::vector<std::string>& urls = cell.record.public_urls;
+  if (urls.empty() || urls.size() > kMaxUrlCount || !std::ranges::all_of(urls, is_origin)) {
+    reader.ReportError(
+        "public_urls",
+        fmt::format("must be 1 to {} origins such as \"https://eu.example.com\"", kMaxUrlCount));
+  }
+  cell.directory_tls = ReadEtcdTls(reader, directory, "directory", cell.directory_addresses);
+  return cell;
 }
 
 // The node creates the directory and its parents if they are absent.
@@ -59,6 +99,7 @@ Result<NodeProcessConfig> LoadNodeProcessConfig(const Path& path) {
   NodeConfig& node = config.node;
   node.node_id = static_cast<NodeId>(reader->ReadInteger("node_id", 0, INT32_MAX));
   node.zone = ReadNonEmptyString(*reader, "zone");
+  if (reader->HasKey("cell")) node.cell_name = ReadCellName(*reader, "cell");
   config.network = ReadNetworkConfig(*reader, path.parent_path());
   config.sip = ReadSipConfig(*reader, config.network, path.parent_path());
   if (const std::optional<WebhookConfig> webhook = ReadWebhookConfig(*reader, path.parent_path())) {
@@ -113,6 +154,8 @@ Result<MonitorProcessConfig> LoadMonitorProcessConfig(const Path& path) {
   if (!reader) return reader.GetError();
   MonitorProcessConfig config{ReadAddress(*reader, "address"),
                               ReadClusterAccess(*reader, path.parent_path())};
+  if (reader->HasKey("cell"))
+    config.cell = ReadCellConfig(reader->ReadTable("cell"), path.parent_path(), config.cluster);
   if (reader->Finish() && std::ranges::count(config.cluster.monitor_addresses, config.address) == 0) {
     reader->ReportError("address", fmt::format("{} is not in monitor_addresses", config.address.ToString()));
   }

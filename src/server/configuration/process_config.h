@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/auth/cluster_keys.h"
+#include "cluster/cells/cell_table.h"
 #include "platform/host_address.h"
 #include "platform/s3_client.h"
 #include "platform/tls_client.h"
@@ -47,9 +48,17 @@ struct NodeProcessConfig {
   bool enable_speech_stamps = false;
 };
 
+// The table [cell] of a monitor.
+struct CellConfig {
+  CellRecord record;
+  std::vector<HostAddress> directory_addresses;
+  std::optional<TlsClient> directory_tls;  // Absent only if all members are on loopback.
+};
+
 struct MonitorProcessConfig {
   SocketAddress address;
   ClusterAccess cluster;
+  std::optional<CellConfig> cell;  // Absent unless the cluster is part of a deployment.
 };
 
 Result<NodeProcessConfig> LoadNodeProcessConfig(const std::filesystem::path& path);

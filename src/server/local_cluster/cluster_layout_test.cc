@@ -13,7 +13,7 @@ using ::testing::HasSubstr;
 Result<ClusterLayout> PrepareAndRelease(const TemporaryDirectory& directory, int node_count,
                                         uint16_t first_port) {
   PortReservations reservations;
-  return PrepareClusterLayout(directory.GetPath(), 3, node_count, first_port, reservations);
+  return PrepareClusterLayout(directory.GetPath(), {{.node_count = node_count}}, first_port, reservations);
 }
 
 // Each test has its own port range, because another test could take a port between its release and reuse.
@@ -27,11 +27,33 @@ TEST(ClusterLayoutTest, KeepsAddressesWhenNodesAreAddedAndRefusesToDropNodes) {
   EXPECT_THAT(PrepareAndRelease(directory, 2, 19000).GetError().message, HasSubstr("less than the 3 nodes"));
 }
 
+TEST(ClusterLayoutTest, MakesAClusterTheFirstCellAndOnlyAppendsCells) {
+  const TemporaryDirectory directory;
+  const auto prepare = [&](const std::vector<LocalCell>& cells) {
+    PortReservations reservations;
+    return PrepareClusterLayout(directory.GetPath(), cells, 19200, reservations);
+  };
+  const ClusterLayout single = *prepare({{"", 2}});
+  EXPECT_TRUE(single.directory_client_addresses.empty());
+  ASSERT_TRUE(prepare({{"eu", 2}, {"us", 1}, {"eu", 3}}));
+  const ClusterLayout layout = *LoadClusterLayout(directory.GetPath());
+  EXPECT_EQ(layout.http_addresses.at(1), single.http_addresses[1]);
+  EXPECT_EQ(layout.etcd_peer_addresses.at(4), single.etcd_peer_addresses[4]);
+  EXPECT_EQ(layout.GetCellName(layout.GetCellOfNode(3)), "eu-1");
+  EXPECT_EQ(layout.GetCellOfDirectoryMember(1), 1);
+  EXPECT_EQ(layout.GetCellOfDirectoryMember(2), 0);
+  EXPECT_THAT(prepare({{"", 2}}).GetError().message, HasSubstr("must begin with eu,us,eu"));
+  EXPECT_THAT(prepare({{"eu", 2}, {"us", 1}}).GetError().message, HasSubstr("must begin with eu,us,eu"));
+  EXPECT_THAT(prepare({{"eu", 3}, {"us", 1}, {"eu", 3}}).GetError().message,
+              HasSubstr("more than the 2 nodes"));
+}
+
 TEST(ClusterLayoutTest, AvoidsPortsOfAnotherCluster) {
   const TemporaryDirectory first_directory;
   const TemporaryDirectory second_directory;
   PortReservations reservations;
-  const ClusterLayout first = *PrepareClusterLayout(first_directory.GetPath(), 3, 1, 19500, reservations);
+  const ClusterLayout first =
+      *PrepareClusterLayout(first_directory.GetPath(), {{.node_count = 1}}, 19500, reservations);
   EXPECT_NE(PrepareAndRelease(second_directory, 1, 19500)->http_addresses, first.http_addresses);
   EXPECT_THAT(PrepareAndRelease(first_directory, 1, 19500).GetError().message,
               HasSubstr(first.http_addresses[0].ToString()));

@@ -3,8 +3,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <boost/json/parse.hpp>
 #include <csignal>
 #include <deque>
+#include <ranges>
 #include <thread>
 
 #include "platform/child_process.h"
@@ -72,48 +74,49 @@ class ProcessCluster final : public LocalCluster {
     Result<ClusterKeys> keys = LoadOrCreateKeys(directory_ / kKeyFileName);
     if (!keys) return keys.GetError();
     keys_ = *std::move(keys);
-    Result<ClusterLayout> layout = PrepareClusterLayout(directory_, kControlHostCount, options_.node_count,
-                                                        options_.first_port, port_reservations_);
+    Result<ClusterLayout> layout =
+        PrepareClusterLayout(directory_, options_.cells, options_.first_port, port_reservations_);
     if (!layout) return layout.GetError();
     layout_ = *std::move(layout);
     return PrepareEtcdTls();
   }
 
-  Status StartControlHosts() {
-    for (int index = 0; index < kControlHostCount; ++index) {
-      etcd_members_.emplace_back(MakeEtcdCommand(directory_, layout_, index, GetEtcdTlsScope(index)),
-                                 GetLogPath("etcd", index));
-      etcd_members_.back().SetTimerSlack(kEtcdTimerSlack);
-      Status status = AddRondeProcess(monitors_, "monitor", FormatMonitorConfig(options_, layout_, index));
-      if (status) status = etcd_members_[index].Start();
-      if (!status) return status;
+  Status StartEtcdMembers() {
+    for (int index = 0; index < std::ssize(layout_.directory_client_addresses); ++index) {
+      directory_members_.emplace_back(
+          AddPrefix(layout_.GetCellOfDirectoryMember(index),
+                    MakeDirectoryCommand(directory_, layout_, index, options_.enable_etcd_tls)),
+          GetLogPath("directory", index));
+      directory_members_.back().SetTimerSlack(kEtcdTimerSlack);
     }
-    Status status = WaitForStart(etcd_members_.front(), [this] { return PollEtcdLeader().has_value(); });
+    Status status = RestartDirectory();
+    for (int index = 0; status && index < CountControlHosts(); ++index) {
+      etcd_members_.emplace_back(MakeMemberCommand(index), GetLogPath("etcd", index));
+      etcd_members_.back().SetTimerSlack(kEtcdTimerSlack);
+      status = AddRondeProcess(monitors_, "monitor", index / kControlHostCount,
+                               FormatMonitorConfig(options_, layout_, index));
+      if (status) status = etcd_members_[index].Start();
+    }
+    for (int index = 0; status && index < CountControlHosts(); index += kControlHostCount)
+      status = WaitForStart(etcd_members_[index],
+                            [&] { return PollEtcdLeader(index / kControlHostCount).has_value(); });
     for (int index = 0; status && index < kControlHostCount; ++index) {
       if (GetEtcdTlsScope(index) == EtcdTlsScope::kClients) status = EnablePeerTls(index);
     }
-    // Before that, their retries would queue up as TLS handshakes that one core cannot work off.
-    for (int index = 0; status && index < kControlHostCount; ++index) status = monitors_[index].Start();
     return status;
   }
 
-  Status StartNodes() {
-    for (int index = 0; index < options_.node_count; ++index) {
-      Status status = CreateDirectories(directory_ / GetNodeDiskPath(index));
-      if (status) status = AddRondeProcess(nodes_, "node", FormatNodeConfig(options_, layout_, index));
-      if (status && options_.enable_fault_injection) status = WriteFaultFile(index);
-      if (status) status = nodes_[index].Start();
-      if (!status) return status;
+  // Before etcd has a leader, the monitors' retries would queue up as TLS handshakes that one core cannot
+  // work off. The first cell may have calls from before it had a directory, so it registers before the
+  // others.
+  Status StartCells() {
+    Status status = StartCellRange(0, 1);
+    if (status) status = StartCellRange(1, static_cast<int>(layout_.cells.size()));
+    for (int index = 0; status && layout_.HasDirectory() && index < std::ssize(layout_.cells); ++index) {
+      const int node_index = layout_.GetFirstNode(index);
+      status = WaitForStart(nodes_[node_index], [&] { return HaveCellsJoined(node_index); });
     }
-    for (int index = 0; index < options_.node_count; ++index) {
-      Status status = WaitForStart(nodes_[index], [&] {
-        const Result<HttpResponse> response = http_client_.SendRequestAndWait(
-            layout_.http_addresses[index], {"GET", "/readyz"}, kRequestTimeout);
-        return response && response->status == 200;
-      });
-      if (!status) return status;
-    }
-    return kOk;
+    return status;
   }
 
   const ClusterKeys& GetKeys() const override { return keys_; }
@@ -129,7 +132,7 @@ class ProcessCluster final : public LocalCluster {
       usage.node_cpu_time += node.MeasureCpuTime();
       usage.max_node_memory_bytes = std::max(usage.max_node_memory_bytes, node.MeasurePeakMemoryBytes());
     }
-    for (auto* processes : {&etcd_members_, &monitors_}) {
+    for (auto* processes : {&directory_members_, &etcd_members_, &monitors_}) {
       for (ChildProcess& process : *processes) usage.control_host_cpu_time += process.MeasureCpuTime();
     }
     return usage;
@@ -137,7 +140,7 @@ class ProcessCluster final : public LocalCluster {
 
   std::vector<std::string> PollUnexpectedExits() override {
     std::vector<std::string> descriptions;
-    for (auto* processes : {&etcd_members_, &monitors_, &nodes_}) {
+    for (auto* processes : {&directory_members_, &etcd_members_, &monitors_, &nodes_}) {
       for (ChildProcess& process : *processes) {
         if (auto description = process.PollUnexpectedExit()) descriptions.push_back(*std::move(description));
       }
@@ -177,9 +180,9 @@ class ProcessCluster final : public LocalCluster {
     return CorruptFiles(directory_ / GetNodeDiskPath(node_index), seed);
   }
 
-  Result<int> FindEtcdLeader() override {
+  Result<int> FindEtcdLeader(int cell_index) override {
     std::optional<int> leader_index;
-    if (WaitUntil([&] { return (leader_index = PollEtcdLeader()).has_value(); }, kLeaderTimeout))
+    if (WaitUntil([&] { return (leader_index = PollEtcdLeader(cell_index)).has_value(); }, kLeaderTimeout))
       return *leader_index;
     return Error{ErrorCode::kUnavailable,
                  fmt::format("etcd had no leader for {} s", ToSeconds(kLeaderTimeout))};
@@ -197,7 +200,69 @@ class ProcessCluster final : public LocalCluster {
     return status ? monitors_.at(host_index).Start() : status;
   }
 
+  void KillDirectory() override {
+    for (ChildProcess& member : directory_members_) member.SendSignal(SIGKILL);
+  }
+
+  Status RestartDirectory() override {
+    for (ChildProcess& member : directory_members_) {
+      if (Status status = member.Start(); !status) return status;
+    }
+    return kOk;
+  }
+
  private:
+  int CountControlHosts() const { return static_cast<int>(layout_.monitor_addresses.size()); }
+
+  std::vector<std::string> AddPrefix(int cell_index, std::vector<std::string> command) const {
+    const std::vector<std::string>& prefix = layout_.cells[cell_index].command_prefix;
+    command.insert(command.begin(), prefix.begin(), prefix.end());
+    return command;
+  }
+
+  std::vector<std::string> MakeMemberCommand(int host_index) const {
+    return AddPrefix(host_index / kControlHostCount,
+                     MakeEtcdCommand(directory_, layout_, host_index, GetEtcdTlsScope(host_index)));
+  }
+
+  Status StartCellRange(int begin_index, int end_index) {
+    Status status = kOk;
+    for (int index = begin_index * kControlHostCount; status && index < end_index * kControlHostCount;
+         ++index)
+      status = monitors_[index].Start();
+    const auto node_indexes =
+        std::views::iota(layout_.GetFirstNode(begin_index), layout_.GetFirstNode(end_index));
+    for (const int index : node_indexes) {
+      if (status) status = CreateDirectories(directory_ / GetNodeDiskPath(index));
+      if (status)
+        status = AddRondeProcess(nodes_, "node", layout_.GetCellOfNode(index),
+                                 FormatNodeConfig(options_, layout_, index));
+      if (status && options_.enable_fault_injection) status = WriteFaultFile(index);
+      if (status) status = nodes_[index].Start();
+    }
+    for (const int index : node_indexes) {
+      if (status)
+        status = WaitForStart(nodes_[index], [&] { return ReadFromNode(index, "/readyz").has_value(); });
+    }
+    return status;
+  }
+
+  std::optional<std::string> ReadFromNode(int node_index, std::string target) {
+    const Result<HttpResponse> response = http_client_.SendRequestAndWait(
+        layout_.http_addresses[node_index], {"GET", std::move(target), "Bearer " + keys_.api_key},
+        kRequestTimeout);
+    return response && response->status == 200 ? std::optional(response->body) : std::nullopt;
+  }
+
+  bool HaveCellsJoined(int node_index) {
+    const std::optional<std::string> body = ReadFromNode(node_index, "/v1/cells");
+    if (!body) return false;
+    const boost::json::array cells = boost::json::parse(*body).at("cells").as_array();
+    return cells.size() == layout_.cells.size() &&
+           std::ranges::none_of(cells,
+                                [](const boost::json::value& cell) { return cell.at("state") == "joining"; });
+  }
+
   Path GetLogPath(std::string_view role, size_t index) const {
     return directory_ / "logs" / fmt::format("{}-{}.log", role, index);
   }
@@ -218,9 +283,11 @@ class ProcessCluster final : public LocalCluster {
     const Path tls_directory = directory_ / kEtcdTlsDirectoryName;
     Status status = GenerateEtcdCertificates(
         tls_directory, {layout_.etcd_client_addresses.begin(), layout_.etcd_client_addresses.end()});
-    const bool is_cluster_new = !exists(directory_ / "etcd-0");
-    for (int index = 0; status && is_cluster_new && index < kControlHostCount; ++index)
-      status = WriteWholeFile(GetPeerTlsMarkerPath(index), "");
+    for (int index = 0; status && index < CountControlHosts(); ++index) {
+      const bool is_cell_new =
+          !exists(directory_ / fmt::format("etcd-{}", index - index % kControlHostCount));
+      if (is_cell_new) status = WriteWholeFile(GetPeerTlsMarkerPath(index), "");
+    }
     if (!status) return status;
     const auto tls = LoadEtcdTls(tls_directory / kEtcdClientDirectoryName);
     if (!tls) return tls.GetError();
@@ -237,7 +304,7 @@ class ProcessCluster final : public LocalCluster {
                                ? MakeMemberUpdateRequest(
                                      *status, "https://" + layout_.etcd_peer_addresses[host_index].ToString())
                                : std::nullopt;
-      const std::optional<int> leader_index = PollEtcdLeader();
+      const std::optional<int> leader_index = PollEtcdLeader(0);
       if (!request || !leader_index) return false;
       const Result<HttpResponse> response = etcd_client_->SendRequestAndWait(
           layout_.etcd_client_addresses[*leader_index], *request, kLeaderTimeout);
@@ -247,8 +314,7 @@ class ProcessCluster final : public LocalCluster {
     if (status) status = WriteWholeFile(GetPeerTlsMarkerPath(host_index), "");
     if (!status) return status;
     etcd_members_[host_index].KillAndWait();
-    etcd_members_[host_index].SetCommand(
-        MakeEtcdCommand(directory_, layout_, host_index, GetEtcdTlsScope(host_index)));
+    etcd_members_[host_index].SetCommand(MakeMemberCommand(host_index));
     return etcd_members_[host_index].Start();
   }
 
@@ -256,14 +322,14 @@ class ProcessCluster final : public LocalCluster {
     return directory_ / (GetNodeDiskPath(node_index) + "-snapshot");
   }
 
-  Status AddRondeProcess(std::deque<ChildProcess>& processes, const std::string& role,
+  Status AddRondeProcess(std::deque<ChildProcess>& processes, const std::string& role, int cell_index,
                          std::string_view config) {
     const Path config_path = directory_ / fmt::format("{}-{}.toml", role, processes.size());
     std::vector<std::string> command = {options_.ronde_executable, role, config_path};
     if (&processes == &nodes_ && !options_.node_core_lists.empty())
       command.insert(command.begin(),
                      {"taskset", "--cpu-list", options_.node_core_lists.at(processes.size())});
-    processes.emplace_back(std::move(command), GetLogPath(role, processes.size()));
+    processes.emplace_back(AddPrefix(cell_index, std::move(command)), GetLogPath(role, processes.size()));
     return WriteWholeFile(config_path, config);
   }
 
@@ -280,8 +346,8 @@ class ProcessCluster final : public LocalCluster {
     monitors_.at(host_index).SendSignal(signal_number);
   }
 
-  std::optional<int> PollEtcdLeader() {
-    for (int index = 0; index < kControlHostCount; ++index) {
+  std::optional<int> PollEtcdLeader(int cell_index) {
+    for (int index = cell_index * kControlHostCount; index < (cell_index + 1) * kControlHostCount; ++index) {
       const Result<HttpResponse> response = etcd_client_->SendRequestAndWait(
           layout_.etcd_client_addresses[index], MakeStatusRequest(), kRequestTimeout);
       if (response && IsLeaderStatus(*response)) return index;
@@ -310,6 +376,7 @@ class ProcessCluster final : public LocalCluster {
   EventLoop loop_;
   HttpClient http_client_{loop_};
   std::optional<HttpClient> etcd_client_;
+  std::deque<ChildProcess> directory_members_;
   std::deque<ChildProcess> etcd_members_;
   std::deque<ChildProcess> monitors_;
   std::deque<ChildProcess> nodes_;
@@ -322,10 +389,13 @@ Result<std::unique_ptr<LocalCluster>> LocalCluster::Start(const LocalClusterOpti
   LocalClusterOptions resolved_options = options;
   resolved_options.data_directory = std::filesystem::absolute(options.data_directory);
   resolved_options.ronde_executable = std::filesystem::canonical(options.ronde_executable);
+  if (options.cells.empty()) resolved_options.cells = {{.node_count = options.node_count}};
+  resolved_options.node_count = 0;
+  for (const LocalCell& cell : resolved_options.cells) resolved_options.node_count += cell.node_count;
   auto cluster = std::make_unique<ProcessCluster>(std::move(resolved_options));
   Status status = cluster->PrepareDirectory();
-  if (status) status = cluster->StartControlHosts();
-  if (status) status = cluster->StartNodes();
+  if (status) status = cluster->StartEtcdMembers();
+  if (status) status = cluster->StartCells();
   if (!status) return status.GetError();
   return {std::move(cluster)};
 } catch (const std::filesystem::filesystem_error& error) {

@@ -16,6 +16,7 @@
 #include "media/model/rendition.h"
 #include "media/policy/placement_strategy.h"
 #include "platform/fault_injector.h"
+#include "server/local_cluster/cluster_layout.h"
 
 namespace ronde {
 
@@ -39,6 +40,8 @@ struct LocalClusterOptions {
   // data. The caller removes it.
   std::filesystem::path data_directory;
   int node_count = 5;
+  // Empty for a cluster without a directory. Otherwise their nodes replace `node_count`.
+  std::vector<LocalCell> cells;
   int zone_count = 3;
   std::optional<int> encoder_slots;  // Per node. By default, from its share of the machine's cores.
   EncoderKind encoder_kind = EncoderKind::kSoftware;
@@ -77,13 +80,15 @@ struct ClusterUsage {
 };
 
 // Media nodes and five control hosts (an etcd member and a monitor each) as child processes on loopback.
-// A node's index is its NodeId. Nodes and control hosts are in zone `index % zone_count`.
+// A node's index is its NodeId. Nodes and control hosts are in zone `index % zone_count`, counted within
+// their cell. With cells, both are numbered consecutively over all of them, and three more etcd members are
+// the directory.
 //
 // Use it from one thread: the children are killed when the thread that started them exits. Destruction
 // ends them too. Methods return within milliseconds unless they say otherwise.
 class LocalCluster {
  public:
-  static constexpr int kControlHostCount = 5;
+  static constexpr int kControlHostCount = ClusterLayout::kControlHostCount;  // Of each cell.
 
   // Returns once every node accepts joins.
   static Result<std::unique_ptr<LocalCluster>> Start(const LocalClusterOptions& options);
@@ -119,12 +124,14 @@ class LocalCluster {
   virtual Result<int> CorruptNodeDisk(int node_index, uint64_t seed) = 0;
 
   // Returns the index of the control host. Takes up to 2 s if there is no leader.
-  virtual Result<int> FindEtcdLeader() = 0;
+  virtual Result<int> FindEtcdLeader(int cell_index = 0) = 0;
   virtual void KillControlHost(int host_index) = 0;
   virtual void PauseControlHost(int host_index) = 0;
   virtual void ResumeControlHost(int host_index) = 0;
   virtual void SetEtcdMemberPaused(int host_index, bool is_paused) = 0;  // The monitor runs.
   virtual Status RestartControlHost(int host_index) = 0;
+  virtual void KillDirectory() = 0;
+  virtual Status RestartDirectory() = 0;
 };
 
 }  // namespace ronde

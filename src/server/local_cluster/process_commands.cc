@@ -4,6 +4,7 @@
 #include <toml++/toml.h>
 
 #include <ranges>
+#include <span>
 #include <sstream>
 
 #include "platform/core_count.h"
@@ -13,7 +14,19 @@
 namespace ronde {
 namespace {
 
-std::string FormatAddresses(const std::vector<SocketAddress>& addresses) {
+constexpr int kCellHeartbeatMs = 30;
+// The election timeout is then 1.5 s, which is five of the longest round trips between regions.
+constexpr int kDirectoryHeartbeatMs = 150;
+constexpr int kMaxPublicUrlCount = 3;
+
+using Addresses = std::span<const SocketAddress>;
+
+Addresses SelectCellHosts(Addresses addresses, int cell_index) {
+  constexpr size_t kCount = ClusterLayout::kControlHostCount;
+  return addresses.subspan(cell_index * kCount, kCount);
+}
+
+std::string FormatAddresses(Addresses addresses) {
   return fmt::format("[\"{}\"]",
                      fmt::join(addresses | std::views::transform(&SocketAddress::ToString), "\", \""));
 }
@@ -21,14 +34,24 @@ std::string FormatAddresses(const std::vector<SocketAddress>& addresses) {
 std::string QuoteText(const std::string& text) { return (std::ostringstream() << toml::value(text)).str(); }
 std::string QuotePath(const std::filesystem::path& path) { return QuoteText(absolute(path)); }
 
-std::string FormatClusterAccess(const LocalClusterOptions& options, const ClusterLayout& layout) {
+std::string FormatClusterAccess(const LocalClusterOptions& options, const ClusterLayout& layout,
+                                int cell_index) {
   std::string text = fmt::format(
       "# Generated at each start of the cluster.\nkey_file = \"{}\"\n"
       "etcd_addresses = {}\nmonitor_addresses = {}\n",
-      kKeyFileName, FormatAddresses(layout.etcd_client_addresses), FormatAddresses(layout.monitor_addresses));
+      kKeyFileName, FormatAddresses(SelectCellHosts(layout.etcd_client_addresses, cell_index)),
+      FormatAddresses(SelectCellHosts(layout.monitor_addresses, cell_index)));
   if (options.enable_etcd_tls)
     text += fmt::format("etcd_tls_directory = \"{}/{}\"\n", kEtcdTlsDirectoryName, kEtcdClientDirectoryName);
   return text;
+}
+
+std::string FormatPublicUrl(const LocalNetworkOptions& options, const ClusterLayout& layout, int node_index) {
+  if (options.tls_certificate_file.empty()) return "http://" + layout.http_addresses[node_index].ToString();
+  SocketAddress address = layout.https_addresses[node_index];
+  if (!options.host_name.empty()) return fmt::format("https://{}:{}", options.host_name, address.port);
+  if (!options.ips.empty()) address.ip = options.ips.front().ip;
+  return "https://" + address.ToString();
 }
 
 std::string FormatNetworkConfig(const LocalNetworkOptions& options, const ClusterLayout& layout,
@@ -49,8 +72,7 @@ std::string FormatNetworkConfig(const LocalNetworkOptions& options, const Cluste
                         QuotePath(options.tls_key_file));
     text += fmt::format("sip_tls_address = \"{}\"\n", format_sip_address(layout.sip_tls_addresses));
     if (!options.host_name.empty())
-      text += fmt::format("public_url = {}\n",
-                          QuoteText(fmt::format("https://{}:{}", options.host_name, address.port)));
+      text += fmt::format("public_url = {}\n", QuoteText(FormatPublicUrl(options, layout, node_index)));
   }
   if (!options.turn_urls.empty()) {
     text += fmt::format("turn_urls = [{}]\nturn_secret_file = {}\n",
@@ -58,6 +80,47 @@ std::string FormatNetworkConfig(const LocalNetworkOptions& options, const Cluste
                         QuotePath(options.turn_secret_file));
   }
   return text;
+}
+
+// The members from `first_index` on in the lists of addresses.
+struct EtcdCluster {
+  std::string_view name;
+  Addresses client_addresses;
+  Addresses peer_addresses;
+  int first_index = 0;
+  int member_count = 0;
+  int heartbeat_ms = 0;
+};
+
+std::vector<std::string> MakeMemberCommand(const std::filesystem::path& data_directory,
+                                           const EtcdCluster& cluster, int member_index,
+                                           EtcdTlsScope tls_scope) {
+  const std::string client_scheme = tls_scope == EtcdTlsScope::kNone ? "http://" : "https://";
+  const std::string peer_scheme = tls_scope == EtcdTlsScope::kClientsAndPeers ? "https://" : "http://";
+  std::vector<std::string> members;
+  for (int index = cluster.first_index; std::ssize(members) < cluster.member_count; ++index)
+    members.push_back(fmt::format("{}-{}={}{}", cluster.name, index, peer_scheme,
+                                  cluster.peer_addresses[index].ToString()));
+  const std::string name = fmt::format("{}-{}", cluster.name, member_index);
+  const SocketAddress& client_address = cluster.client_addresses[member_index];
+  const std::string client_url = client_scheme + client_address.ToString();
+  const std::string peer_url = peer_scheme + cluster.peer_addresses[member_index].ToString();
+  // With more threads, Go's scheduler spins after each message. See journal/packet_cost.md.
+  std::vector<std::string> command = {
+      "env", "GOMAXPROCS=1", "etcd", "--name=" + name, "--data-dir=" + (data_directory / name).native(),
+      "--listen-client-urls=" + client_url, "--advertise-client-urls=" + client_url,
+      "--listen-peer-urls=" + peer_url, "--initial-advertise-peer-urls=" + peer_url,
+      fmt::format("--initial-cluster={}", fmt::join(members, ",")),
+      fmt::format("--heartbeat-interval={}", cluster.heartbeat_ms),
+      fmt::format("--election-timeout={}", 10 * cluster.heartbeat_ms), "--pre-vote",
+      "--auto-compaction-retention=5m",
+      // Without TLS, the default lets any web page reach a loopback member through the user's browser.
+      "--cors=" + client_url, "--host-whitelist=" + client_address.FormatIp()};
+  if (tls_scope != EtcdTlsScope::kNone) {
+    std::ranges::copy(ListEtcdTlsOptions(data_directory / kEtcdTlsDirectoryName / client_address.FormatIp()),
+                      std::back_inserter(command));
+  }
+  return command;
 }
 
 }  // namespace
@@ -68,9 +131,12 @@ std::string GetNodeFaultFilePath(int node_index) { return fmt::format("node-{}/f
 
 std::string FormatNodeConfig(const LocalClusterOptions& options, const ClusterLayout& layout,
                              int node_index) {
-  std::string text = FormatClusterAccess(options, layout);
+  const int cell_index = layout.GetCellOfNode(node_index);
+  std::string text = FormatClusterAccess(options, layout, cell_index);
+  if (layout.HasDirectory()) text += fmt::format("cell = \"{}\"\n", layout.GetCellName(cell_index));
   text += fmt::format("node_id = {}\nzone = \"zone-{}\"\ndata_directory = \"{}\"\n", node_index,
-                      node_index % options.zone_count, GetNodeDiskPath(node_index));
+                      (node_index - layout.GetFirstNode(cell_index)) % options.zone_count,
+                      GetNodeDiskPath(node_index));
   text +=
       fmt::format("http_address = \"{}\"\npeer_address = \"{}\"\n",
                   layout.http_addresses[node_index].ToString(), layout.peer_addresses[node_index].ToString());
@@ -99,38 +165,42 @@ std::string FormatNodeConfig(const LocalClusterOptions& options, const ClusterLa
 
 std::string FormatMonitorConfig(const LocalClusterOptions& options, const ClusterLayout& layout,
                                 int host_index) {
-  return fmt::format("{}address = \"{}\"\n", FormatClusterAccess(options, layout),
-                     layout.monitor_addresses[host_index].ToString());
+  const int cell_index = host_index / ClusterLayout::kControlHostCount;
+  std::string text = fmt::format("{}address = \"{}\"\n", FormatClusterAccess(options, layout, cell_index),
+                                 layout.monitor_addresses[host_index].ToString());
+  if (!layout.HasDirectory()) return text;
+  const LocalCell& cell = layout.cells[cell_index];
+  const int first_node = layout.GetFirstNode(cell_index);
+  std::vector<std::string> urls(std::min({cell.node_count, options.zone_count, kMaxPublicUrlCount}));
+  for (int index = 0; index < std::ssize(urls); ++index)
+    urls[index] = QuoteText(FormatPublicUrl(options.network, layout, first_node + index));
+  text += fmt::format(
+      "\n[cell]\nname = \"{}\"\nregion = \"{}\"\nfirst_node_id = {}\nlast_node_id = {}\npublic_urls = [{}]\n"
+      "directory_addresses = {}\n",
+      layout.GetCellName(cell_index), cell.region, first_node, first_node + cell.node_count - 1,
+      fmt::join(urls, ", "), FormatAddresses(layout.directory_client_addresses));
+  if (options.enable_etcd_tls)
+    text +=
+        fmt::format("directory_tls_directory = \"{}/{}\"\n", kEtcdTlsDirectoryName, kEtcdClientDirectoryName);
+  return text;
 }
 
 std::vector<std::string> MakeEtcdCommand(const std::filesystem::path& data_directory,
                                          const ClusterLayout& layout, int host_index,
                                          EtcdTlsScope tls_scope) {
-  const std::string client_scheme = tls_scope == EtcdTlsScope::kNone ? "http://" : "https://";
-  const std::string peer_scheme = tls_scope == EtcdTlsScope::kClientsAndPeers ? "https://" : "http://";
-  std::vector<std::string> members;
-  members.reserve(layout.etcd_peer_addresses.size());
-  for (const SocketAddress& address : layout.etcd_peer_addresses) {
-    members.push_back(fmt::format("etcd-{}={}{}", members.size(), peer_scheme, address.ToString()));
-  }
-  const std::string name = fmt::format("etcd-{}", host_index);
-  const std::string client_url = client_scheme + layout.etcd_client_addresses[host_index].ToString();
-  const std::string peer_url = peer_scheme + layout.etcd_peer_addresses[host_index].ToString();
-  // With more threads, Go's scheduler spins after each message. See journal/packet_cost.md.
-  std::vector<std::string> command = {
-      "env", "GOMAXPROCS=1", "etcd", "--name=" + name, "--data-dir=" + (data_directory / name).native(),
-      "--listen-client-urls=" + client_url, "--advertise-client-urls=" + client_url,
-      "--listen-peer-urls=" + peer_url, "--initial-advertise-peer-urls=" + peer_url,
-      fmt::format("--initial-cluster={}", fmt::join(members, ",")), "--heartbeat-interval=30",
-      "--election-timeout=300", "--pre-vote", "--auto-compaction-retention=5m",
-      // Without TLS, the default lets any web page reach a loopback member through the user's browser.
-      "--cors=" + client_url, "--host-whitelist=" + layout.etcd_client_addresses[host_index].FormatIp()};
-  if (tls_scope != EtcdTlsScope::kNone) {
-    std::ranges::copy(ListEtcdTlsOptions(data_directory / kEtcdTlsDirectoryName /
-                                         layout.etcd_client_addresses[host_index].FormatIp()),
-                      std::back_inserter(command));
-  }
-  return command;
+  const int first_index = host_index - host_index % ClusterLayout::kControlHostCount;
+  return MakeMemberCommand(data_directory,
+                           {"etcd", layout.etcd_client_addresses, layout.etcd_peer_addresses, first_index,
+                            ClusterLayout::kControlHostCount, kCellHeartbeatMs},
+                           host_index, tls_scope);
+}
+
+std::vector<std::string> MakeDirectoryCommand(const std::filesystem::path& data_directory,
+                                              const ClusterLayout& layout, int member_index, bool has_tls) {
+  return MakeMemberCommand(data_directory,
+                           {"directory", layout.directory_client_addresses, layout.directory_peer_addresses,
+                            0, ClusterLayout::kDirectoryMemberCount, kDirectoryHeartbeatMs},
+                           member_index, has_tls ? EtcdTlsScope::kClientsAndPeers : EtcdTlsScope::kNone);
 }
 
 }  // namespace ronde

@@ -23,5 +23,7 @@ enum class EtcdTlsScope { kNone, kClients, kClientsAndPeers };
 
 std::vector<std::string> MakeEtcdCommand(const std::filesystem::path& data_directory,
                                          const ClusterLayout& layout, int host_index, EtcdTlsScope tls_scope);
+std::vector<std::string> MakeDirectoryCommand(const std::filesystem::path& data_directory,
+                                              const ClusterLayout& layout, int member_index, bool has_tls);
 
 }  // namespace ronde

@@ -153,7 +153,8 @@ monitor_addresses = ["127.0.0.1:5"])"));
 
 TEST_F(ProcessConfigTest, LoadsGeneratedConfigurations) {
   PortReservations reservations;
-  const ClusterLayout layout = *PrepareClusterLayout(directory.GetPath(), 3, 5, 20000, reservations);
+  const ClusterLayout layout =
+      *PrepareClusterLayout(directory.GetPath(), {{.node_count = 5}}, 20000, reservations);
   ASSERT_TRUE(GenerateEtcdCertificates(directory.GetPath() / kEtcdTlsDirectoryName, {}));
   const NodeProcessConfig config = *LoadNodeProcessConfig(WriteConfig(FormatNodeConfig({}, layout, 4)));
   EXPECT_EQ(config.node.zone, "zone-1");
@@ -162,6 +163,32 @@ TEST_F(ProcessConfigTest, LoadsGeneratedConfigurations) {
   EXPECT_TRUE(config.fault_file.empty());
   EXPECT_EQ(LoadMonitorProcessConfig(WriteConfig(FormatMonitorConfig({}, layout, 2)))->address,
             layout.monitor_addresses[2]);
+}
+
+TEST_F(ProcessConfigTest, LoadsAndChecksTheSettingsOfACell) {
+  PortReservations reservations;
+  const ClusterLayout layout =
+      *PrepareClusterLayout(directory.GetPath(), {{"eu", 2}, {"us", 3}}, 20000, reservations);
+  const LocalClusterOptions options{.enable_etcd_tls = false};
+  const NodeConfig node = LoadNodeProcessConfig(WriteConfig(FormatNodeConfig(options, layout, 2)))->node;
+  EXPECT_EQ(node.cell_name, "us-0");
+  EXPECT_EQ(node.zone, "zone-0");
+  const std::string text = FormatMonitorConfig(options, layout, 5);
+  const CellRecord cell = LoadMonitorProcessConfig(WriteConfig(text))->cell.value().record;
+  EXPECT_EQ(cell.monitor_addresses, node.monitor_addresses);
+  EXPECT_EQ(cell.public_urls.at(0), node.public_url);
+  EXPECT_TRUE(cell.HasNode(NodeId{4}) && !cell.HasNode(NodeId{1}));
+  for (const auto& [old_text, new_text, expected_message] : std::vector<std::array<std::string, 3>>{
+           {R"(region = "us")", R"(region = "US")", "[a-z0-9-]"},
+           {"last_node_id = 4", "last_node_id = 1", "last_node_id"},
+           {"public_urls = [", R"(public_urls = ["us.example.com", )", "origins"},
+           {"directory_addresses = [", R"(directory_addresses = ["192.0.2.1:2379", )",
+            "directory_tls_directory"}}) {
+    const auto config = LoadMonitorProcessConfig(
+        WriteConfig(std::string(text).replace(text.find(old_text), old_text.size(), new_text)));
+    ASSERT_FALSE(config) << new_text;
+    EXPECT_THAT(config.GetError().message, HasSubstr(expected_message));
+  }
 }
 
 TEST_F(ProcessConfigTest, RefusesAnUnusableAuthorityFile) {

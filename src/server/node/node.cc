@@ -137,7 +137,7 @@ void Node::HandleRequest(HttpRequest request, HttpResponder responder) {
         MakeUnregisteredError(cell_table_follower_ ? cell_table_follower_->GetProblem()
                                                    : membership_agent_->GetRegistrationProblem())));
   }
-  incarnation_->GetHttpRouter().HandleRequest(std::move(request), std::move(responder));
+  incarnation_->HandleRequest(std::move(request), std::move(responder));
 }
 
 std::vector<std::string> Node::ListRoutes() const {

@@ -4,6 +4,7 @@
 #include "gateway/api/playback_routes.h"
 #include "gateway/api/recording_routes.h"
 #include "gateway/api/restore_route.h"
+#include "gateway/cell_api/cell_routes.h"
 #include "gateway/sip/sip_routes.h"
 #include "pipeline/encoding/software_encoder.h"
 #include "pipeline/encoding/synthetic_encoder.h"
@@ -81,10 +82,11 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeyRings
     : environment_(environment),
       membership_(membership),
       cell_table_(cell_table),
-      remote_cells_(cell_table.IsMultiCell()
-                        ? std::make_unique<RemoteCells>(environment.scheduler, messenger, membership,
-                                                        cell_table, config.monitor_addresses)
-                        : nullptr),
+      cell_services_(cell_table.IsMultiCell()
+                         ? std::make_unique<CellServices>(environment.scheduler, messenger, membership,
+                                                          membership.GetMetadataStore(), environment.counters,
+                                                          cell_table, config.monitor_addresses)
+                         : nullptr),
       call_history_(cluster_clock, messenger, membership, environment.disk,
                     std::bind_front(&NodeIncarnation::ListServedCalls, this)),
       overload_({environment.measure_resources, config.link_rate, config.enable_overload_control,
@@ -105,16 +107,17 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeyRings
                       messenger, membership.GetMetadataStore()),
       controller_service_(
           {cluster_clock, messenger, membership, environment.counters, &call_history_, &environment.disk},
-          recording_service_, membership.GetMetadataStore(), environment.webhook_transport != nullptr),
+          recording_service_, membership.GetMetadataStore(), environment.webhook_transport != nullptr,
+          cell_services_ ? &cell_services_->home_directory : nullptr),
       whip_service_(cluster_clock, config.public_url, std::bind_front(&EdgeService::AcceptClient, &edge_)),
       edge_({cluster_clock, messenger, membership, stream_router_, environment.counters, config.placement,
              &call_history_, config.mix_observer,
              std::bind_front(&RecordingService::CreateSpeechSink, &recording_service_),
              config.encoder_kind == EncoderKind::kSoftware ? &environment.worker_pool : nullptr,
-             remote_cells_.get()},
+             cell_services_ ? &cell_services_->remote_cells : nullptr},
             overload_, environment.webrtc_transport, keys.token_key, config.turn),
-      pin_store_(cluster_clock, membership.GetMetadataStore(), keys.token_key,
-                 membership.GetRestore() ? membership.GetRestore()->revision : 0),
+      pin_store_(cluster_clock, cell_services_ ? cell_services_->pin_store : membership.GetMetadataStore(),
+                 keys.token_key, membership.GetRestore() ? membership.GetRestore()->revision : 0),
       cluster_survey_({environment.scheduler, messenger, membership, environment.counters},
                       {std::bind_front(&NodeIncarnation::GetNodeStatus, this),
                        std::bind_front(&ControllerService::ListActiveCalls, &controller_service_),
@@ -139,6 +142,15 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeyRings
   if (environment.room_network != nullptr)
     rooms_.emplace(edge_, membership.GetMetadataStore(), *environment.room_network, keys.token_key,
                    pin_store_, environment.worker_pool, room_handoff);
+  if (cell_services_) {
+    cell_router_.emplace(cell_services_->context, cell_services_->home_directory, http_router_);
+    const auto update_pins = [this] {
+      pin_store_.SetMinRevision(cell_services_->pin_store.GetMinRevision());
+    };
+    update_pins();
+    cell_table_observer_ = cell_table.AddObserver(update_pins);
+  }
+  AddCellRoutes(http_router_, cell_services_ ? &cell_services_->context : nullptr, recording_service_);
   call_routes_.AddRoutes(http_router_);
   cluster_routes_.AddRoutes(http_router_);
   AddCallListingRoute(http_router_, cluster_survey_, membership.GetMetadataStore());
@@ -170,6 +182,11 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeyRings
         responder(status ? MakeJsonResponse({{"ready", true}}) : MakeErrorResponse(status.GetError()));
       },
       HttpRouter::Access::kPublic);
+}
+
+void NodeIncarnation::HandleRequest(HttpRequest request, HttpResponder responder) {
+  if (cell_router_) return cell_router_->HandleRequest(std::move(request), std::move(responder));
+  http_router_.HandleRequest(std::move(request), std::move(responder));
 }
 
 std::vector<CallId> NodeIncarnation::ListServedCalls() const {

@@ -6,15 +6,16 @@
 #include "call/controller/controller_service.h"
 #include "call/edge/edge_service.h"
 #include "call/protocol/call_history.h"
-#include "cluster/cells/remote_cells.h"
 #include "cluster/membership/membership_agent.h"
 #include "gateway/api/call_routes.h"
 #include "gateway/api/cluster_routes.h"
 #include "gateway/api/http_router.h"
+#include "gateway/cell_api/cell_router.h"
 #include "gateway/sip/room_service.h"
 #include "gateway/webhook/webhook_service.h"
 #include "gateway/whip/whip_service.h"
 #include "pipeline/encoding/rendition_host.h"
+#include "server/node/cell_services.h"
 #include "server/node/node.h"
 #include "server/node/node_drain.h"
 
@@ -28,6 +29,8 @@ class NodeIncarnation {
                   Messenger& messenger, MembershipAgent& membership, ClusterClock& cluster_clock,
                   CellTable& cell_table, RoomHandoff& room_handoff,
                   std::function<void(bool is_decommissioned)> on_drained);
+
+  void HandleRequest(HttpRequest request, HttpResponder responder);
 
   NodeDrain& GetDrain() { return drain_; }
   const HttpRouter& GetHttpRouter() const { return http_router_; }
@@ -48,7 +51,7 @@ class NodeIncarnation {
   const NodeEnvironment& environment_;
   MembershipAgent& membership_;
   CellTable& cell_table_;
-  const std::unique_ptr<RemoteCells> remote_cells_;  // Null unless the cell is part of a deployment.
+  const std::unique_ptr<CellServices> cell_services_;  // Null unless the cell is part of a deployment.
   CallHistory call_history_;
   OverloadControl overload_;
   StreamRouter stream_router_;
@@ -65,6 +68,8 @@ class NodeIncarnation {
   CallRoutes call_routes_;
   NodeDrain drain_;
   HttpRouter http_router_;
+  std::optional<CellRouter> cell_router_;
+  Registration cell_table_observer_;
 };
 
 }  // namespace ronde

@@ -1,0 +1,1 @@
+ronde_add_module(call_home DEPENDS ronde_cells ronde_controller)

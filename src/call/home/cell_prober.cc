@@ -1,0 +1,124 @@
+#include "call/home/cell_prober.h"
+
+#include "base/io/await_transaction.h"
+#include "call/state/call_keys.h"
+#include "cluster/cells/directory_keys.h"
+#include "cluster/overload/overload_control.h"
+
+// See base/io/task.h for why no temporary is part of a co_await expression.
+namespace ronde {
+namespace {
+
+// Covers the election of an etcd leader.
+constexpr TimeDelta kSearchServiceTime = 1s;
+constexpr TimeDelta kRetryInterval = 500ms;
+// Lets the second attempt reach another node than a failed one that is not revoked yet.
+constexpr TimeDelta kFirstAttemptTime = 100ms;
+
+}  // namespace
+
+bool MayClaimCalls(const CellRecord& cell) {
+  return cell.state == CellState::kActive || (cell.state == CellState::kJoining && cell.id == CellId{0});
+}
+
+CellProber::CellProber(const HomeContext& context)
+    : context_(context),
+      handler_(context.messenger.RegisterRequestHandler<HomeProbe>(
+          [this](const MessageSender&, HomeProbe request, const auto& responder) {
+            tasks_.AddTask(AnswerProbe(std::move(request)), responder);
+          })),
+      tasks_(context.scheduler) {}
+
+CellAdmission CellProber::GetAdmission() const {
+  if (!MayClaimCalls(context_.GetSelf())) return CellAdmission::kRefuses;
+  const std::vector<NodeRecord>& nodes = context_.membership.GetSchedulableNodes();
+  double total_share = 0;
+  for (const NodeRecord& node : nodes) {
+    const NodeLoad load = context_.membership.GetLoad(node.identity.id);
+    total_share += std::max(load.GetShare(), load.is_refusing_clients ? 1.0 : 0.0);
+  }
+  const double limit = GetAdmissionLimit(ClientPriority::kNewCall, nodes) * static_cast<double>(nodes.size());
+  return total_share < limit && nodes.front().IsSchedulable() ? CellAdmission::kAccepts
+                                                              : CellAdmission::kFull;
+}
+
+Task<Result<HomeProbeResponse>> CellProber::AnswerProbe(HomeProbe request) {
+  MetadataTransaction transaction{.reads = {{GetCallKey(kCallHeadPrefix, request.call_id)}}};
+  if (request.claimant) {
+    // Otherwise a later claim of this cell might not probe the claimant.
+    if (context_.GetTable().FindCell(*request.claimant) == nullptr) {
+      co_return Error{ErrorCode::kUnavailable,
+                      fmt::format("its cell table lacks cell_id={}", ToInteger(*request.claimant))};
+    }
+    const std::string key = GetIntentKey(request.call_id);
+    transaction.conditions.push_back({key, 0, MetadataCondition::Comparison::kNotEqual});
+    transaction.writes.push_back({key});
+  }
+  const Result<MetadataResponse> response = co_await AwaitTransaction(context_.metadata_store, transaction);
+  if (!response) co_return response.GetError();
+  co_return HomeProbeResponse{!response->reads.at(0).empty(), GetAdmission()};
+}
+
+Task<Result<HomeProbeResponse>> CellProber::ProbeCell(CellId cell_id, HomeProbe request,
+                                                      TimeDelta service_time) {
+  Channel<Result<HomeProbeResponse>> responses;
+  const auto send_probe = [&](const std::string& key, TimeDelta time) {
+    context_.cells.CallCell(cell_id, key, request, context_.GetTimeout(cell_id, time),
+                            responses.CreateCallback());
+  };
+  int pending_count = 1;
+  send_probe(request.call_id, service_time);
+  Timer second_attempt(context_.scheduler, [&] {
+    ++pending_count;
+    send_probe(std::to_string(context_.scheduler.GenerateRandom()), service_time - kFirstAttemptTime);
+  });
+  second_attempt.StartAfter(context_.GetTimeout(cell_id, kFirstAttemptTime));
+  Result<HomeProbeResponse> response = co_await responses.Receive();
+  while (!response && (--pending_count > 0 || second_attempt.IsRunning()))
+    response = co_await responses.Receive();
+  if (response) {
+    retry_times_.erase(cell_id);
+    co_return response;
+  }
+  retry_times_[cell_id] = context_.scheduler.GetNow() + kRetryInterval;
+  co_return MakeCellError(context_.GetTable(), cell_id, response.GetError());
+}
+
+Task<Result<std::optional<CellProbeResult>>> CellProber::SearchCells(
+    std::vector<CellId> cell_ids, HomeProbe request, std::function<bool(const HomeProbeResponse&)> is_match) {
+  Channel<CellProbeResult> results;
+  for (const CellId cell_id : cell_ids) {
+    tasks_.AddTask(
+        ProbeCell(cell_id, request, kSearchServiceTime),
+        [cell_id, callback = results.CreateCallback()](Result<HomeProbeResponse> response) mutable {
+          callback(CellProbeResult{cell_id, std::move(response)});
+        });
+  }
+  std::optional<Error> error;
+  for (size_t index = 0; index < cell_ids.size(); ++index) {
+    const CellProbeResult result = co_await results.Receive();
+    if (result.response && is_match(*result.response)) co_return std::optional(result);
+    if (!result.response) error = result.response.GetError();
+  }
+  if (error) co_return *error;
+  co_return std::optional<CellProbeResult>();
+}
+
+Task<Result<std::optional<CellId>>> CellProber::FindHead(std::vector<CellId> cell_ids, HomeProbe request) {
+  const std::function<bool(const HomeProbeResponse&)> has_head = &HomeProbeResponse::has_head;
+  const Result<std::optional<CellProbeResult>> match = co_await SearchCells(cell_ids, request, has_head);
+  if (!match) co_return match.GetError();
+  co_return *match ? std::optional((*match)->cell_id) : std::nullopt;
+}
+
+bool CellProber::IsSuspected(CellId cell_id, const CallId& call_id) {
+  const auto retry_time = retry_times_.find(cell_id);
+  if (retry_time == retry_times_.end()) return false;
+  if (context_.scheduler.GetNow() >= retry_time->second) {
+    retry_time->second = Timestamp::max();
+    tasks_.AddTask(ProbeCell(cell_id, {call_id}, kSearchServiceTime));
+  }
+  return true;
+}
+
+}  // namespace ronde

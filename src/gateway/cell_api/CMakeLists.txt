@@ -1,0 +1,1 @@
+ronde_add_module(cell_api DEPENDS ronde_api ronde_call_home)

@@ -1,0 +1,239 @@
+#include "gateway/cell_api/cell_router.h"
+
+#include <boost/json/parse.hpp>
+#include <boost/json/serialize.hpp>
+
+#include "base/tenant.h"
+#include "gateway/api/integer_parameter.h"
+#include "gateway/api/page_query.h"
+
+// See base/io/task.h for why no temporary is part of a co_await expression.
+namespace ronde {
+namespace {
+
+namespace json = boost::json;
+
+constexpr size_t kMaxCachedRecordingCount = 10'000;
+// A stale cache, then a claim that a draining cell releases, then the home.
+constexpr int kMaxHomeAttemptCount = 3;
+
+std::string FindParameter(const std::map<std::string, std::string>& parameters, const std::string& name) {
+  const auto parameter = parameters.find(name);
+  return parameter != parameters.end() ? parameter->second : "";
+}
+
+std::string FindTextField(const Result<json::object>& body, std::string_view name) {
+  const json::value* value = body ? body->if_contains(name) : nullptr;
+  return value != nullptr && value->is_string() ? std::string(value->get_string()) : "";
+}
+
+// Each route answers a valid value, and refuses another before it is used.
+size_t GetLimit(const ApiRequest& request) {
+  const Result<size_t> limit =
+      ParseInteger<size_t>("limit", FindParameter(request.query_parameters, "limit"));
+  return limit ? *limit : PageQuery().limit;
+}
+
+bool HasCause(const HttpResponse& response, const Error& error) {
+  if (response.status != MakeErrorResponse(error).status) return false;
+  json::error_code code;
+  const json::value body = json::parse(response.body, code);
+  const json::value* cause = body.find_pointer("/error/cause", code);
+  return cause != nullptr && *cause == error.cause.c_str();
+}
+
+void AddCellFields(json::object& object, const CellRecord& cell) {
+  object["cell"] = cell.name;
+  object["region"] = cell.region;
+}
+
+bool IsUnknown(const Result<HttpResponse>& response) { return !response || response->status >= 503; }
+
+}  // namespace
+
+CellRouter::CellRouter(const HomeContext& context, CallDirectory& directory, const HttpRouter& router)
+    : context_(context),
+      directory_(directory),
+      router_(router),
+      forwarder_(context, router),
+      tasks_(context.scheduler) {}
+
+void CellRouter::HandleRequest(HttpRequest request, HttpResponder responder) {
+  router_.HandleRequest(
+      std::move(request), std::move(responder),
+      [this](std::string_view route, HttpRequest original, const ApiRequest& parsed, HttpResponder respond) {
+        tasks_.AddTask(RouteRequest(route, std::move(original), parsed),
+                       [respond = std::move(respond)](Result<HttpResponse> response) {
+                         respond(response ? *std::move(response) : MakeErrorResponse(response.GetError()));
+                       });
+      });
+}
+
+CellRouter::Response CellRouter::RouteRequest(std::string_view route, HttpRequest original,
+                                              const ApiRequest& request) {
+  const std::string_view path = route.substr(route.find(' ') + 1);
+  const std::string id = FindParameter(request.path_parameters, "id");
+  if (route == "GET /v1/calls") return RunInAllCells(std::move(original), &kCallListing, GetLimit(request));
+  if (route == "GET /v1/recordings")
+    return RunInAllCells(std::move(original), &kRecordingListing, GetLimit(request));
+  if (route == "GET /v1/nodes") return RunInAllCells(std::move(original), &kNodeListing, GetLimit(request));
+  if (route == "GET /v1/cluster") return RunInAllCells(std::move(original), nullptr, 0);
+  if (route == "POST /v1/calls") return CreateCall(std::move(original), request);
+  if (route == "POST /v1/recordings")
+    return RunAtHome(std::move(original), FindTextField(request.ParseJsonBody(), "call_id"),
+                     {.may_create = true});
+  if (path.starts_with("/v1/calls/{id}"))
+    return RunAtHome(std::move(original), id, {.may_create = !route.starts_with("GET")});
+  if (path.starts_with("/v1/recordings/{id}") || path.starts_with("/v1/playback/{id}"))
+    return SearchCells(std::move(original), id);
+  const CellTable& table = context_.GetTable();
+  const CellRecord* cell = nullptr;
+  if (route == "POST /v1/cells/{name}/retire") cell = table.FindCell(request.path_parameters.at("name"));
+  if (const Result<uint32_t> node_id =
+          ParseInteger<uint32_t>("node_id", FindParameter(request.path_parameters, "node_id")))
+    cell = table.FindCellOfNode(NodeId{*node_id});
+  const bool is_served = cell != nullptr && cell->state != CellState::kRetired;
+  return forwarder_.RunInCell(is_served ? cell->id : table.GetSelf().id, std::move(original));
+}
+
+Task<Result<std::optional<CallHome>>> CellRouter::ResolveHome(CallId call_id, HomeRequest request) {
+  Channel<Result<std::optional<CallHome>>> homes;
+  directory_.ResolveHome(call_id, std::move(request), homes.CreateCallback());
+  co_return co_await homes.Receive();
+}
+
+CellRouter::Response CellRouter::RunAtHome(HttpRequest original, CallId call_id, HomeRequest request) {
+  const CellId self = context_.GetSelf().id;
+  if (!ValidateCallId(call_id)) co_return co_await forwarder_.RunInCell(self, original);
+  const Error wrong_home = MakeWrongHomeError(call_id);
+  for (int attempt_index = 0; attempt_index < kMaxHomeAttemptCount; ++attempt_index) {
+    // A pin is compared with a home that is current.
+    if (attempt_index > 0 || !request.pinned_region.empty()) directory_.InvalidateHome(call_id);
+    const Result<std::optional<CallHome>> home = co_await ResolveHome(call_id, request);
+    if (!home) co_return home.GetError();
+    // The call's history is in its last home.
+    if (!*home && original.target.find("/explain") != std::string::npos)
+      co_return co_await SearchCells(original, "");
+    const CellRecord cell = *context_.GetTable().FindCell(*home ? (*home)->cell : self);
+    if (!request.pinned_region.empty() && cell.region != request.pinned_region) {
+      co_return Error{
+          ErrorCode::kConflict,
+          fmt::format("call_id={} has its home in region={}, not in home_region={}, until about two "
+                      "minutes after its state has expired",
+                      call_id, cell.region, request.pinned_region)};
+    }
+    // A change claims the home, but a read would take a former home's lack of the call for the answer.
+    const CallId required_call_id = *home && attempt_index == 0 ? call_id : "";
+    Result<HttpResponse> response = co_await forwarder_.RunInCell(cell.id, original, required_call_id);
+    if (response ? HasCause(*response, wrong_home) : IsWrongHome(response.GetError())) continue;
+    if (!response || response->status != 200) co_return response;
+    json::object body = json::parse(response->body).as_object();
+    if (!body.contains("controller_node")) co_return response;
+    AddCellFields(body, cell);
+    co_return MakeJsonResponse(body);
+  }
+  co_return wrong_home;
+}
+
+CellRouter::Response CellRouter::CreateCall(HttpRequest original, ApiRequest request) {
+  Result<json::object> body = request.body.empty() ? json::object() : request.ParseJsonBody();
+  if (!body) co_return body.GetError();
+  const HomeRequest home_request{.pinned_region = FindTextField(body, "home_region"), .may_create = true};
+  const std::string& region = home_request.pinned_region;
+  if (!(*body)["home_region"].is_null() &&
+      std::ranges::count(context_.GetTable().GetCells(), region, &CellRecord::region) == 0)
+    co_return Error{ErrorCode::kInvalidArgument, "the field \"home_region\" must be the region of a cell"};
+  body->erase("home_region");
+  CallId call_id = FindTextField(body, "call_id");
+  if (const std::string_view id_region = GetRegionOfCall(call_id);
+      !id_region.empty() && !region.empty() && id_region != region) {
+    co_return Error{ErrorCode::kInvalidArgument,
+                    fmt::format("the call_id names region={:?}, not home_region={}", id_region, region)};
+  }
+  if ((*body)["call_id"].is_null()) {
+    const std::string name = fmt::format("call-{:016x}", context_.scheduler.GenerateRandom());
+    call_id = GetTenantPrefix(request.tenant) + name;
+    const Result<std::optional<CallHome>> home = co_await ResolveHome(call_id, home_request);
+    // Such an ID needs no directory.
+    if (!home)
+      call_id = GetTenantPrefix(request.tenant) +
+                MakeRegionalCallId(region.empty() ? context_.GetSelf().region : region, name);
+    (*body)["call_id"] = call_id;
+  }
+  original.body = json::serialize(*body);
+  co_return co_await RunAtHome(original, call_id, home_request);
+}
+
+CellRouter::Response CellRouter::SearchCells(HttpRequest original, std::string id) {
+  const auto cached = cells_by_recording_.find(id);
+  if (cached != cells_by_recording_.end() &&
+      context_.GetTable().FindCell(cached->second)->state != CellState::kRetired)
+    co_return co_await forwarder_.RunInCell(cached->second, original);
+  // Without an ID, the request is for a call's history, whose absence is a conflict.
+  const auto is_absent = [&](const Result<HttpResponse>& response) {
+    return response && (response->status == 404 || (id.empty() && response->status == 409));
+  };
+  Result<HttpResponse> result = co_await forwarder_.RunInCell(context_.GetSelf().id, original);
+  if (!is_absent(result) && !IsUnknown(result)) co_return result;
+  using Answer = std::pair<CellId, Result<HttpResponse>>;
+  Channel<Answer> answers;
+  const std::vector<CellId> cell_ids = context_.GetTable().ListOtherCells();
+  for (const CellId cell_id : cell_ids) {
+    tasks_.AddTask(forwarder_.RunInCell(cell_id, original),
+                   [cell_id, callback = answers.CreateCallback()](Result<HttpResponse> response) mutable {
+                     callback(Answer(cell_id, std::move(response)));
+                   });
+  }
+  for (size_t index = 0; index < cell_ids.size(); ++index) {
+    Answer answer = co_await answers.Receive();
+    auto& [cell_id, response] = answer;
+    if (is_absent(response)) continue;
+    if (IsUnknown(response)) {
+      if (is_absent(result) || response) result = std::move(response);
+      continue;
+    }
+    if (cells_by_recording_.size() == kMaxCachedRecordingCount) cells_by_recording_.clear();
+    if (!id.empty() && response->status == 200) cells_by_recording_[id] = cell_id;
+    co_return response;
+  }
+  co_return result;
+}
+
+CellRouter::Response CellRouter::RunInAllCells(HttpRequest original, const ListingFormat* format,
+                                               size_t limit) {
+  std::vector<CellId> cell_ids = context_.GetTable().ListOtherCells();
+  cell_ids.insert(cell_ids.begin(), context_.GetSelf().id);
+  std::vector<Response> tasks;
+  tasks.reserve(cell_ids.size());
+  for (const CellId cell_id : cell_ids) tasks.push_back(forwarder_.RunInCell(cell_id, original));
+  std::vector<json::object> pages;
+  json::array unreachable_cells;
+  std::optional<Result<HttpResponse>> first_failure;
+  for (size_t index = 0; index < cell_ids.size(); ++index) {
+    const Response& task = tasks[index];
+    const Result<HttpResponse> response = co_await task;
+    const CellRecord& cell = *context_.GetTable().FindCell(cell_ids[index]);
+    if (!response || response->status != 200) {
+      if (index == 0 && !IsUnknown(response)) co_return response;
+      if (!first_failure) first_failure = response;
+      unreachable_cells.emplace_back(cell.name);
+      continue;
+    }
+    pages.push_back(json::parse(response->body).as_object());
+    if (format == nullptr) continue;
+    for (json::value& item : pages.back().at(format->items_field).as_array())
+      AddCellFields(item.as_object(), cell);
+  }
+  if (pages.empty()) co_return *first_failure;
+  json::object result;
+  if (format != nullptr) {
+    result = MergePages(*format, pages, limit);
+  } else {
+    for (const json::object& page : pages) MergeFields(result, page);
+  }
+  if (!unreachable_cells.empty()) result["is_complete"] = false;
+  result["unreachable_cells"] = std::move(unreachable_cells);
+  co_return MakeJsonResponse(result);
+}
+
+}  // namespace ronde

@@ -1,0 +1,127 @@
+#include "gateway/cell_api/cell_routes.h"
+
+#include "base/io/await_transaction.h"
+#include "call/home/claim_sweeper.h"
+#include "call/state/call_keys.h"
+
+// See base/io/task.h for why no temporary is part of a co_await expression.
+namespace ronde {
+namespace {
+
+namespace json = boost::json;
+
+using Response = Task<Result<json::object>>;
+
+json::object DescribeCell(const CellRecord& cell) {
+  return {{"name", cell.name},
+          {"region", cell.region},
+          {"state", GetName(cell.state)},
+          {"first_node_id", ToInteger(cell.first_node_id)},
+          {"last_node_id", ToInteger(cell.last_node_id)},
+          {"public_urls", json::array(cell.public_urls.begin(), cell.public_urls.end())}};
+}
+
+Response ListCells(const HomeContext& context, ApiRequest request) {
+  if (const Status status = request.CheckNoArguments(); !status) co_return status.GetError();
+  const std::string key(kDirectoryTableKey);
+  const Result<MetadataResponse> response = co_await ReadKey(context.directory, key);
+  const Result<StoredCellTable> table =
+      response ? DecodeCellTable(response->reads.at(0)) : response.GetError();
+  json::array cells;
+  for (const CellRecord& cell : table ? table->cells : context.GetTable().GetCells())
+    cells.push_back(DescribeCell(cell));
+  json::object listing;
+  listing["cells"] = std::move(cells);
+  listing["is_directory_reachable"] = table.IsOk();
+  co_return listing;
+}
+
+// Returns the version of the table under which the local cell was found to hold nothing.
+Task<Result<uint64_t>> CheckEmptiness(const HomeContext& context, RecordingService& recording_service) {
+  const MetadataTransaction read{.reads = {{std::string(kCellTableCopyKey)},
+                                           {std::string(kCallHeadPrefix), true, "", 1},
+                                           {std::string(kOutboxPrefix), true, "", 1}}};
+  const Result<MetadataResponse> response = co_await AwaitTransaction(context.metadata_store, read);
+  const Result<StoredCellTable> copy =
+      response ? DecodeCellTable(response->reads.at(0)) : response.GetError();
+  if (!copy) co_return copy.GetError();
+  const auto refuse = [&](const std::string& cause) {
+    return Error{ErrorCode::kConflict, fmt::format("cell={} {}", context.GetSelf().name, cause)};
+  };
+  if (!response->reads.at(1).empty())
+    co_return refuse("is still the home of call_id=" +
+                     response->reads[1][0].key.substr(kCallHeadPrefix.size()));
+  if (!response->reads.at(2).empty()) co_return refuse("still has webhook events to deliver");
+  for (RecordingQuery query;;) {
+    Channel<Result<RecordingPage>> pages;
+    recording_service.ListRecordings(query, pages.CreateCallback());
+    const Result<RecordingPage> page = co_await pages.Receive();
+    if (!page) co_return page.GetError();
+    if (!page->recordings.empty()) co_return refuse("still has recording_id=" + page->recordings[0].id);
+    if (!page->is_complete) co_return refuse("has a record of a recording that it cannot read");
+    if (!page->next_start_after) co_return copy->version;
+    query.start_after = page->next_start_after;
+  }
+}
+
+Response ChangeState(const HomeContext& context, RecordingService& recording_service, CellState state,
+                     ApiRequest request) {
+  if (const Status status = request.CheckNoArguments(); !status) co_return status.GetError();
+  const CellRecord* row = context.GetTable().FindCell(request.path_parameters.at("name"));
+  if (row == nullptr) co_return Error{ErrorCode::kNotFound, "the deployment has no cell with that name"};
+  CellRecord cell = *row;
+  std::optional<uint64_t> empty_version;
+  if (state == CellState::kRetired && cell.id == context.GetSelf().id && cell.state != state) {
+    const Result<uint64_t> version = co_await CheckEmptiness(context, recording_service);
+    if (!version) co_return version.GetError();
+    empty_version = *version;
+  }
+  const std::function<Status(const StoredCellTable&)> check = [&](const StoredCellTable& table) -> Status {
+    const CellState old_state = table.cells[ToInteger(cell.id)].state;
+    if (old_state != (state == CellState::kDraining ? CellState::kActive : CellState::kDraining)) {
+      return Error{ErrorCode::kConflict, fmt::format("cell={} is {}, so it cannot become {}", cell.name,
+                                                     GetName(old_state), GetName(state))};
+    }
+    if (state != CellState::kRetired || empty_version == table.version) return kOk;
+    return Error{ErrorCode::kUnavailable,
+                 fmt::format("cell={} has not seen the latest cell table", cell.name), 1s};
+  };
+  const Status status = co_await SetCellState(context.directory, cell.id, state, check);
+  if (!status) co_return status.GetError();
+  cell.state = state;
+  co_return DescribeCell(cell);
+}
+
+}  // namespace
+
+void AddCellRoutes(HttpRouter& router, const HomeContext* context, RecordingService& recording_service) {
+  const auto tasks = context != nullptr ? std::make_shared<TaskSet>(context->scheduler) : nullptr;
+  // `tasks` lives as long as the routes.
+  const auto add_route = [&](const char* method, std::string_view path,
+                             const HttpResponse& single_cell_response,
+                             const std::function<Response(ApiRequest)>& handler) {
+    if (tasks)
+      return router.AddTaskRoute(
+          method, path, *tasks, [tasks, handler](ApiRequest request) { return handler(std::move(request)); });
+    router.AddRoute(method, path,
+                    [single_cell_response](const ApiRequest& request, const HttpResponder& responder) {
+                      const Status status = request.CheckNoArguments();
+                      responder(status ? single_cell_response : MakeErrorResponse(status.GetError()));
+                    });
+  };
+  add_route("GET", "/v1/cells",
+            MakeJsonResponse({{"cells", json::array()}, {"is_directory_reachable", nullptr}}),
+            [context](ApiRequest request) { return ListCells(*context, std::move(request)); });
+  const HttpResponse refusal =
+      MakeErrorResponse({ErrorCode::kNotFound, "the cluster is not part of a deployment of cells"});
+  for (const auto& [action, state] :
+       {std::pair("drain", CellState::kDraining), std::pair("activate", CellState::kActive),
+        std::pair("retire", CellState::kRetired)}) {
+    add_route("POST", fmt::format("/v1/cells/{{name}}/{}", action), refusal,
+              [context, &recording_service, new_state = state](ApiRequest request) {
+                return ChangeState(*context, recording_service, new_state, std::move(request));
+              });
+  }
+}
+
+}  // namespace ronde

@@ -1,0 +1,119 @@
+#include "gateway/cell_api/request_forwarder.h"
+
+#include "base/io/await_transaction.h"
+#include "call/state/call_keys.h"
+
+// See base/io/task.h for why no temporary is part of a co_await expression.
+namespace ronde {
+namespace {
+
+struct ForwardedResponse {
+  int status = 0;
+  std::string content_type;
+  std::string body;
+  std::vector<std::pair<std::string, std::string>> headers;
+
+  RONDE_SERIALIZE(status, content_type, body, headers)
+};
+
+struct ForwardedRequest {
+  using Response = ForwardedResponse;
+
+  std::string method;
+  std::string target;
+  std::string authorization;
+  std::string body;
+  std::string content_type;
+  CallId required_call_id;
+
+  RONDE_SERIALIZE(method, target, authorization, body, content_type, required_call_id)
+};
+
+// Its response can be a segment or a long listing.
+struct ForwardedRead : ForwardedRequest {
+  static constexpr MessageType kType{"api.forwarded_read", Lane::kBulk};
+};
+
+// Moderation must not wait behind segments.
+struct ForwardedChange : ForwardedRequest {
+  static constexpr MessageType kType{"api.forwarded_change", Lane::kControl};
+};
+
+struct ContactProbe {
+  static constexpr MessageType kType{"api.contact_probe", Lane::kControl};
+  using Response = std::monostate;
+};
+
+// Outlasts the routes' own timeouts.
+constexpr TimeDelta kServiceTime = 15s;
+constexpr TimeDelta kProbeServiceTime = 150ms;
+constexpr TimeDelta kProbeInterval = 500ms;
+constexpr int kProbeAttemptCount = 2;
+
+}  // namespace
+
+RequestForwarder::RequestForwarder(const HomeContext& context, const HttpRouter& router)
+    : context_(context), router_(router), tasks_(context.scheduler) {
+  const auto handle_request = [this](const MessageSender&, ForwardedRequest request, const auto& responder) {
+    HttpRequest local{request.method, request.target, request.authorization, std::move(request.body),
+                      request.content_type};
+    tasks_.AddTask(RunLocally(std::move(local), request.required_call_id),
+                   [responder](Result<HttpResponse> response) {
+                     if (!response) return responder(response.GetError());
+                     responder(ForwardedResponse{response->status, response->content_type,
+                                                 std::move(response->body), response->headers});
+                   });
+  };
+  handlers_.push_back(context.messenger.RegisterRequestHandler<ForwardedRead>(handle_request));
+  handlers_.push_back(context.messenger.RegisterRequestHandler<ForwardedChange>(handle_request));
+  handlers_.push_back(context.messenger.RegisterRequestHandler<ContactProbe>(
+      [](const MessageSender&, const ContactProbe&, const auto& responder) { responder(kOk); }));
+}
+
+Task<Result<HttpResponse>> RequestForwarder::RunLocally(HttpRequest request, CallId required_call_id) {
+  if (!required_call_id.empty()) {
+    const std::string key = GetCallKey(kCallHeadPrefix, required_call_id);
+    const Result<MetadataResponse> head = co_await ReadKey(context_.metadata_store, key);
+    // Without etcd no head is deleted, and the route decides what it can still answer.
+    if (head && head->reads.at(0).empty()) co_return MakeWrongHomeError(required_call_id);
+  }
+  Channel<HttpResponse> responses;
+  router_.HandleRequest(std::move(request), responses.CreateCallback());
+  co_return co_await responses.Receive();
+}
+
+Task<Result<std::string>> RequestForwarder::FindContact(CellId cell_id) {
+  if (contacts_[cell_id].answer_time > context_.scheduler.GetNow() - kProbeInterval)
+    co_return contacts_[cell_id].key;
+  for (int attempt_count = 1;; ++attempt_count) {
+    if (contacts_[cell_id].key.empty())
+      contacts_[cell_id].key = std::to_string(context_.scheduler.GenerateRandom());
+    const std::string key = contacts_[cell_id].key;
+    const ContactProbe probe;
+    const Status status = co_await context_.CallCell(cell_id, key, probe, kProbeServiceTime);
+    contacts_[cell_id] = status ? Contact{key, context_.scheduler.GetNow()} : Contact();
+    if (status) co_return key;
+    if (attempt_count == kProbeAttemptCount) co_return status.GetError();
+  }
+}
+
+Task<Result<HttpResponse>> RequestForwarder::RunInCell(CellId cell_id, HttpRequest request,
+                                                       CallId required_call_id) {
+  if (cell_id == context_.GetSelf().id) co_return co_await RunLocally(request, required_call_id);
+  context_.counters.Increment("api_requests_forwarded");
+  const Result<std::string> key = co_await FindContact(cell_id);
+  if (!key) co_return MakeCellError(context_.GetTable(), cell_id, key.GetError());
+  const ForwardedRequest forwarded{request.method, request.target,       request.authorization,
+                                   request.body,   request.content_type, required_call_id};
+  const Task<Result<ForwardedResponse>> call =
+      request.method == "GET" ? context_.CallCell(cell_id, *key, ForwardedRead{forwarded}, kServiceTime)
+                              : context_.CallCell(cell_id, *key, ForwardedChange{forwarded}, kServiceTime);
+  Result<ForwardedResponse> response = co_await call;
+  if (response)
+    co_return HttpResponse{response->status, response->content_type, std::move(response->body),
+                           response->headers};
+  if (IsWrongHome(response.GetError())) co_return response.GetError();
+  co_return MakeCellError(context_.GetTable(), cell_id, response.GetError());
+}
+
+}  // namespace ronde

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "call/home/home_context.h"
+#include "gateway/api/http_router.h"
+
+namespace ronde {
+
+// Runs API requests in any cell, with the caller's own credentials. The receiver passes none on.
+class RequestForwarder {
+ public:
+  // The references must outlive this object.
+  RequestForwarder(const HomeContext& context, const HttpRouter& router);
+
+  // An error means that the cell has not answered. With `required_call_id`, a cell without that call's head
+  // does nothing, and fails with `MakeWrongHomeError`.
+  Task<Result<HttpResponse>> RunInCell(CellId cell_id, HttpRequest request, CallId required_call_id = {});
+
+ private:
+  Task<Result<HttpResponse>> RunLocally(HttpRequest request, CallId required_call_id);
+  // Returns the key of a node that has just answered, so that a failed one does not cost a request's timeout.
+  Task<Result<std::string>> FindContact(CellId cell_id);
+
+  const HomeContext& context_;
+  const HttpRouter& router_;
+  struct Contact {
+    std::string key;
+    Timestamp answer_time = Timestamp::min();
+  };
+  std::map<CellId, Contact> contacts_;
+  std::vector<Registration> handlers_;
+  TaskSet tasks_;
+};
+
+}  // namespace ronde
