@@ -23,6 +23,7 @@
 #include "tools/bench/node_limits.h"
 #include "tools/history/external_faults.h"
 #include "tools/history/split_history.h"
+#include "tools/loadgen/call_pinner.h"
 #include "tools/loadgen/media_selection.h"
 
 namespace ronde::tools {
@@ -32,6 +33,7 @@ constexpr size_t kClientsPerThread = 90;  // See journal/media_threads.md.
 constexpr size_t kThinnedClientsPerThread = 2000;
 // For the threads to start and generate their DTLS keys.
 constexpr TimeDelta kStartDelay = 300ms;
+constexpr TimeDelta kTrafficSampleInterval = 500ms;
 
 // A killed node's ports are free until its restart. So concurrent runs search from different ports, and all
 // avoid the ephemeral range, from which any connection could take one.
@@ -55,21 +57,34 @@ LocalClusterOptions CreateClusterOptions(const Workload& workload, const BenchOp
            event.action == EventAction::kSkewNodeClock || event.action == EventAction::kPartitionMetadata ||
            event.action == EventAction::kStallWatch || event.action == EventAction::kFailSync;
   });
-  return {.data_directory = data_directory,
-          .node_count = workload.cluster.node_count,
-          .zone_count = workload.cluster.zone_count,
-          .encoder_slots = workload.cluster.encoder_slots,
-          .encoder_kind = workload.cluster.encoder == WorkloadEncoder::kSoftware ? EncoderKind::kSoftware
-                                                                                 : EncoderKind::kSynthetic,
-          .burn_ns_per_pixel = workload.cluster.burn_ns_per_pixel,
-          .enable_speech_stamps = true,
-          .placement = workload.cluster.GetNodePlacement(),
-          .media_threads = options.media_threads,
-          .should_kill_watchdogs = options.should_kill_watchdogs,
-          .enable_fault_injection = needs_fault_injection,
-          .enable_thinned_calls = options.media_share < 1,
-          .enable_etcd_tls = options.enable_etcd_tls,
-          .first_port = SelectFirstPort(workload.cluster.node_count)};
+  return {
+      .data_directory = data_directory,
+      .node_count = workload.cluster.node_count,
+      .zone_count = workload.cluster.zone_count,
+      .encoder_slots = workload.cluster.encoder_slots,
+      .encoder_kind = workload.cluster.encoder == WorkloadEncoder::kSoftware ? EncoderKind::kSoftware
+                                                                             : EncoderKind::kSynthetic,
+      .burn_ns_per_pixel = workload.cluster.burn_ns_per_pixel,
+      .enable_speech_stamps = true,
+      .placement = workload.cluster.GetNodePlacement(),
+      .media_threads = options.media_threads,
+      .should_kill_watchdogs = options.should_kill_watchdogs,
+      .enable_fault_injection = needs_fault_injection,
+      .enable_thinned_calls = options.media_share < 1,
+      .enable_etcd_tls = options.enable_etcd_tls,
+      .first_port = SelectFirstPort(workload.cluster.node_count + 3 * (workload.cluster.CountCells() - 1))};
+}
+
+std::vector<LocalCell> CreateLocalCells(const DeploymentLayout& layout, const RegionNetwork* network) {
+  std::vector<LocalCell> cells;
+  for (int index = 0; index < layout.CountCells() && layout.CountCells() > 1; ++index) {
+    const DeploymentLayout::Cell& cell = layout.GetCell(index);
+    cells.push_back({layout.GetRegionName(cell.region_index), static_cast<int>(cell.node_indexes.size())});
+    if (network == nullptr) continue;
+    cells.back().ip = RegionNetwork::GetRegionAddress(cell.region_index);
+    cells.back().command_prefix = network->CreateCommandPrefix(cell.region_index);
+  }
+  return cells;
 }
 
 size_t GetDefaultThreadCount(const RunHistory& history) {
@@ -106,6 +121,11 @@ Status PrepareNodeLimits(const BenchOptions& options, WorkloadCluster& cluster,
 void PrefixCallIds(std::optional<uint32_t> run_id, RunHistory& history) {
   for (size_t call_index = 0; call_index < history.plan.calls.size(); ++call_index) {
     PlannedCall& call = history.plan.calls[call_index];
+    // Its region must stay at the start of the ID.
+    if (history.plan.GetGroup(call).has_regional_ids) {
+      if (run_id) call.call_id += fmt::format(".{:08x}", *run_id);
+      continue;
+    }
     std::string prefix(history.HasMedia(call) ? "" : kThinnedCallPrefix);
     if (run_id) prefix += fmt::format("{:08x}.", *run_id);
     call.call_id = prefix + call.call_id;
@@ -133,10 +153,10 @@ struct WebhookEndpoint final : HttpService {
   std::unique_ptr<HttpServer> server;
 };
 
-Status StartWebhookEndpoint(EventLoop& loop, const std::filesystem::path& directory,
-                            WebhookEndpoint& endpoint, LocalClusterOptions& options) {
-  Result<std::unique_ptr<HttpServer>> server =
-      HttpServer::Start(loop, *SocketAddress::Parse("127.0.0.1:0"), endpoint);
+Status StartWebhookEndpoint(EventLoop& loop, const SocketAddress& address,
+                            const std::filesystem::path& directory, WebhookEndpoint& endpoint,
+                            LocalClusterOptions& options) {
+  Result<std::unique_ptr<HttpServer>> server = HttpServer::Start(loop, address, endpoint);
   if (!server) return server.GetError();
   endpoint.server = *std::move(server);
   options.webhook_url = fmt::format("http://{}/", endpoint.server->GetLocalAddress().ToString());
@@ -144,9 +164,18 @@ Status StartWebhookEndpoint(EventLoop& loop, const std::filesystem::path& direct
   return WriteWholeFile(options.webhook_secret_file, GenerateClusterKeys().api_key, 0600);
 }
 
+Status PinCalls(SignalWatch& signal_watch, const ClusterEndpoints& endpoints, const RunHistory& history) {
+  Counters counters;
+  const std::unique_ptr<ClientNetwork> network = CreateClientNetwork(signal_watch.loop, counters);
+  const CallPinner pinner(signal_watch.loop, *network, endpoints, history);
+  signal_watch.loop.RunUntil([&] { return signal_watch.is_interrupted || pinner.FindResult().has_value(); },
+                             1h);
+  return pinner.FindResult().value_or(Error{ErrorCode::kUnavailable, "the run was interrupted by a signal"});
+}
+
 // `driver` and `webhook_endpoint` are null for an external cluster.
 Result<BenchResult> RunPlanOnCluster(RunHistory empty_history, const ClusterEndpoints& endpoints,
-                                     ClusterDriver* driver, WebhookEndpoint* webhook_endpoint,
+                                     LocalClusterDriver* driver, WebhookEndpoint* webhook_endpoint,
                                      SignalWatch& signal_watch, const BenchOptions& options,
                                      const ProgressCallback& on_progress) {
   EventLoop& loop = signal_watch.loop;
@@ -154,6 +183,8 @@ Result<BenchResult> RunPlanOnCluster(RunHistory empty_history, const ClusterEndp
   if (!local_address) return local_address.GetError();
   const Result<std::optional<TlsClient>> etcd_tls = LoadEtcdTls(options.etcd_tls_directory);
   if (!etcd_tls) return etcd_tls.GetError();
+  if (const Status status = PinCalls(signal_watch, endpoints, empty_history); !status)
+    return status.GetError();
   BenchResult result{std::move(empty_history)};
   RunHistory& history = result.history;
   Timestamp start_time = ReadMonotonicClock() + kStartDelay;
@@ -168,8 +199,13 @@ Result<BenchResult> RunPlanOnCluster(RunHistory empty_history, const ClusterEndp
   }
   const size_t thread_count = options.client_thread_count.value_or(GetDefaultThreadCount(history));
   std::list<ClientThread> threads;
-  while (threads.size() < thread_count) {
-    threads.emplace_back(start_time, *local_address, endpoints, history, threads.size(), thread_count);
+  const RegionNetwork* regions = driver ? driver->FindRegionNetwork() : nullptr;
+  const int region_count = DeploymentLayout(history.plan.workload.cluster).CountRegions();
+  const size_t group_count = (thread_count + region_count - 1) / region_count;
+  for (int region_index = 0; region_index < region_count; ++region_index) {
+    for (size_t index = 0; index < group_count; ++index)
+      threads.emplace_back(start_time, *local_address, endpoints, history,
+                           ClientPartition{index, group_count, region_index}, regions);
   }
   if (!loop.RunUntil([&] { return signal_watch.is_interrupted; }, start_time - ReadMonotonicClock())) {
     Counters counters;
@@ -183,6 +219,10 @@ Result<BenchResult> RunPlanOnCluster(RunHistory empty_history, const ClusterEndp
     RunCoordinator coordinator =
         driver ? RunCoordinator(loop, *network, start_time, *driver, history, on_progress)
                : RunCoordinator(loop, *network, start_time, endpoints, history, on_progress);
+    Timer traffic_timer(loop, [&] {
+      history.regions.traffic_samples.push_back({loop.GetNow() - start_time, regions->CountBytes()});
+    });
+    if (regions != nullptr) traffic_timer.StartPeriodic(kTrafficSampleInterval);
     if (webhook_endpoint != nullptr) webhook_endpoint->receiver = coordinator.FindWebhookReceiver();
     while (!loop.RunUntil([&] { return signal_watch.is_interrupted || coordinator.IsFinished(); }, 1h)) {
     }
@@ -215,10 +255,17 @@ Result<BenchResult> RunOnLocalCluster(RunHistory history, const BenchOptions& op
   if (const Status status = PrepareNodeLimits(options, workload.cluster, cluster_options); !status)
     return status.GetError();
   SignalWatch signal_watch;
+  const DeploymentLayout deployment(workload.cluster);
+  const Result<std::unique_ptr<RegionNetwork>> regions =
+      deployment.CountRegions() > 1 ? RegionNetwork::Create(deployment) : std::unique_ptr<RegionNetwork>();
+  if (!regions) return regions.GetError();
+  cluster_options.cells = CreateLocalCells(deployment, regions->get());
   WebhookEndpoint webhook_endpoint;
   if (workload.webhook_receiver) {
-    const Status status = StartWebhookEndpoint(signal_watch.loop, temporary_directory.GetPath(),
-                                               webhook_endpoint, cluster_options);
+    const Status status = StartWebhookEndpoint(
+        signal_watch.loop,
+        *regions ? RegionNetwork::GetObserverAddress() : *SocketAddress::Parse("127.0.0.1:0"),
+        temporary_directory.GetPath(), webhook_endpoint, cluster_options);
     if (!status) return status.GetError();
   }
   const Result<std::unique_ptr<LocalCluster>> cluster = LocalCluster::Start(cluster_options);
@@ -228,7 +275,7 @@ Result<BenchResult> RunOnLocalCluster(RunHistory history, const BenchOptions& op
     const Status status = layout ? LimitNodeLinks(*layout, *rate) : layout.GetError();
     if (!status) return status.GetError();
   }
-  LocalClusterDriver driver(**cluster);
+  LocalClusterDriver driver(**cluster, regions->get());
   PrefixCallIds(std::nullopt, history);
   BenchOptions local_options = options;
   if (options.enable_etcd_tls)
@@ -267,8 +314,12 @@ Result<BenchResult> RunBench(RunPlan plan, const BenchOptions& options, const Pr
   if (const Status status = AddFootage(options.footage, plan); !status) return status.GetError();
   if (plan.workload.cluster.stored_recording_count > 0)
     return Error{ErrorCode::kInvalidArgument, "cluster.stored_recordings needs `ronde simulate`"};
-  if (plan.workload.cluster.CountCells() > 1)
-    return Error{ErrorCode::kInvalidArgument, "several cells need `ronde simulate`"};
+  if (plan.workload.cluster.regions.size() > 1 && plan.workload.cluster.node_link_rate)
+    return Error{ErrorCode::kInvalidArgument,
+                 "cluster.node_link_mbps with several regions needs `ronde simulate`"};
+  if (plan.workload.cluster.regions.size() > 1 && options.external_cluster)
+    return Error{ErrorCode::kInvalidArgument,
+                 "several regions need a cluster that the run starts, not --server"};
   if (plan.workload.cluster.node_packet_rate)
     return Error{ErrorCode::kInvalidArgument, "cluster.node_packet_rate needs `ronde simulate`"};
   RunHistory history(std::move(plan), RunMode::kBench);

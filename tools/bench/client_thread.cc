@@ -3,7 +3,6 @@
 #include <pthread.h>
 
 #include "platform/system_client_network.h"
-#include "tools/loadgen/client_group.h"
 
 namespace ronde::tools {
 namespace {
@@ -20,10 +19,14 @@ void GeneratorLoad::Add(const GeneratorLoad& other) {
 }
 
 ClientThread::ClientThread(Timestamp start_time, const SocketAddress& local_address,
-                           const ClusterEndpoints& endpoints, RunHistory& history, size_t group_index,
-                           size_t group_count)
+                           const ClusterEndpoints& endpoints, RunHistory& history,
+                           const ClientPartition& partition, const RegionNetwork* regions)
     : thread_([=, this, &endpoints, &history] {
-        RunClients(start_time, local_address, endpoints, history, group_index, group_count);
+        if (regions != nullptr) regions->EnterRegion(partition.region_index);
+        RunClients(
+            start_time,
+            regions != nullptr ? RegionNetwork::GetRegionAddress(partition.region_index) : local_address,
+            endpoints, history, partition);
       }) {}
 
 GeneratorLoad ClientThread::Stop() {
@@ -33,13 +36,12 @@ GeneratorLoad ClientThread::Stop() {
 }
 
 void ClientThread::RunClients(Timestamp start_time, const SocketAddress& local_address,
-                              const ClusterEndpoints& endpoints, RunHistory& history, size_t group_index,
-                              size_t group_count) {
+                              const ClusterEndpoints& endpoints, RunHistory& history,
+                              const ClientPartition& partition) {
   pthread_setname_np(pthread_self(), "clients");
   Counters counters;
   const std::unique_ptr<ClientNetwork> network = CreateClientNetwork(loop_, counters, local_address);
-  const ClientGroup group(loop_, *network, counters, start_time, endpoints, history,
-                          {group_index, group_count});
+  const ClientGroup group(loop_, *network, counters, start_time, endpoints, history, partition);
 
   // No probe is skipped, so a stall counts in proportion to its length.
   const Workload& workload = history.plan.workload;

@@ -3,7 +3,9 @@
 #include <thread>
 
 #include "platform/event_loop.h"
+#include "tools/bench/region_network.h"
 #include "tools/history/run_history.h"
+#include "tools/loadgen/client_group.h"
 #include "tools/loadgen/cluster_driver.h"
 
 namespace ronde::tools {
@@ -26,16 +28,16 @@ struct GeneratorLoad {
 // Runs one ClientGroup on a thread of its own.
 class ClientThread {
  public:
-  // See ClientGroup. The references must outlive this object.
+  // See ClientGroup. The references must outlive this object, like `regions`, which is null with one region.
   ClientThread(Timestamp start_time, const SocketAddress& local_address, const ClusterEndpoints& endpoints,
-               RunHistory& history, size_t group_index, size_t group_count);
+               RunHistory& history, const ClientPartition& partition, const RegionNetwork* regions);
 
   // Ends the thread. Must be called once, before destruction.
   GeneratorLoad Stop();
 
  private:
   void RunClients(Timestamp start_time, const SocketAddress& local_address, const ClusterEndpoints& endpoints,
-                  RunHistory& history, size_t group_index, size_t group_count);
+                  RunHistory& history, const ClientPartition& partition);
 
   EventLoop loop_;
   GeneratorLoad load_;

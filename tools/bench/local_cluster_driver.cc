@@ -31,13 +31,25 @@ Status LocalClusterDriver::CorruptNodeDisk(int node_index, uint64_t seed) {
   return file_count ? Status(kOk) : file_count.GetError();
 }
 
-std::optional<int> LocalClusterDriver::FindMetadataLeader(int /*cell_index*/) {
-  const Result<int> host_index = cluster_.FindEtcdLeader();
+std::optional<int> LocalClusterDriver::FindMetadataLeader(int cell_index) {
+  const Result<int> host_index = cluster_.FindEtcdLeader(cell_index);
   return host_index ? std::optional(*host_index) : std::nullopt;
 }
 
 void LocalClusterDriver::SetControlHostPaused(int host_index, bool is_paused) {
   is_paused ? cluster_.PauseControlHost(host_index) : cluster_.ResumeControlHost(host_index);
+}
+
+Status LocalClusterDriver::SetDeploymentFault(const WorkloadEvent& event, uint32_t event_index,
+                                              bool is_active) {
+  if (AffectsRegionLinks(event.action)) {
+    network_->SetFault(event_index, event, is_active);
+    return kOk;
+  }
+  directory_fault_count_ += is_active ? 1 : -1;
+  if (directory_fault_count_ == 0) return cluster_.RestartDirectory();
+  cluster_.KillDirectory();
+  return kOk;
 }
 
 std::optional<ResourceSampleRecord> LocalClusterDriver::MeasureResources() {

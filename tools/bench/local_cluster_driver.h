@@ -4,6 +4,7 @@
 
 #include "server/local_cluster/local_cluster.h"
 #include "tools/bench/node_limits.h"
+#include "tools/bench/region_network.h"
 #include "tools/loadgen/cluster_driver.h"
 
 namespace ronde::tools {
@@ -11,9 +12,10 @@ namespace ronde::tools {
 // Applies a workload's faults to real processes.
 class LocalClusterDriver : public ClusterDriver {
  public:
-  // `cluster` must outlive this object.
-  explicit LocalClusterDriver(LocalCluster& cluster)
+  // The arguments must outlive this object. `network` is null with one region.
+  LocalClusterDriver(LocalCluster& cluster, RegionNetwork* network)
       : cluster_(cluster),
+        network_(network),
         endpoints_{cluster.GetHttpAddresses(), cluster.GetKeys(), cluster.GetSipAddresses(),
                    cluster.GetEtcdAddresses()} {}
 
@@ -53,11 +55,15 @@ class LocalClusterDriver : public ClusterDriver {
   void SetMetadataMemberStalled(int host_index, bool is_stalled) override {
     cluster_.SetEtcdMemberPaused(host_index, is_stalled);
   }
+  Status SetDeploymentFault(const WorkloadEvent& event, uint32_t event_index, bool is_active) override;
+  const RegionNetwork* FindRegionNetwork() const { return network_; }
   std::optional<ResourceSampleRecord> MeasureResources() override;
   std::vector<std::string> PollUnexpectedExits() override { return cluster_.PollUnexpectedExits(); }
 
  private:
   LocalCluster& cluster_;
+  RegionNetwork* const network_;
+  int directory_fault_count_ = 0;
   const ClusterEndpoints endpoints_;
   std::map<int, ProcessThrottle> throttles_;
 };

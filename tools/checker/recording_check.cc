@@ -348,7 +348,12 @@ class RecordingInspector {
     const bool has_marker =
         HasGapWithin(TimeDelta::min(), first && start_time ? first->listing.start : TimeDelta::max());
     // A fault can also lose the first segment, which is saved only once it is complete.
+    const auto is_cut_off = [&](ClientIndex index) {
+      return call_.links.GetMinCapacity(index, LinkSide::kUplink, *expected_start_, deadline) == DataRate();
+    };
     const bool is_excused =
+        (call_.cluster.GetLayout().CountRegions() > 1 &&
+         std::ranges::all_of(FindCallState(call_.states, deadline)->cameras, is_cut_off)) ||
         call_.cluster.CanInterruptSaving(*expected_start_ - kResumeDeadline, deadline + kResumeDeadline) ||
         call_.cluster.IsBudgetExhausted(SlotRequestClass::kComposite, *expected_start_, deadline);
     CheckFact(is_on_time || (has_marker && is_excused), first, [&] {

@@ -10,6 +10,8 @@ namespace ronde::tools {
 namespace {
 
 constexpr TimeDelta kAttemptTimeout = 2s;
+// A change can wait for the end of a remote edge's lease.
+constexpr TimeDelta kRegionalAttemptTimeout = 4s;
 
 }  // namespace
 
@@ -37,9 +39,10 @@ ModerationClient::ModerationClient(Scheduler& scheduler, const RunClock& clock, 
 void ModerationClient::SendRequest(ModerationRecord& record) {
   const RunPlan& plan = history_.plan;
   const WorkloadEvent& event = plan.events[record.event_index].definition;
-  ApiClient::Request request{"POST",
-                             "/v1/calls/" + plan.calls[plan.clients[record.client_index].call_index].call_id,
-                             "", kAttemptTimeout, clock_.ToTimestamp(plan.workload.duration)};
+  ApiClient::Request request{
+      "POST", "/v1/calls/" + plan.calls[plan.clients[record.client_index].call_index].call_id, "",
+      plan.workload.cluster.CountCells() > 1 ? kRegionalAttemptTimeout : kAttemptTimeout,
+      clock_.ToTimestamp(plan.workload.duration)};
   if (event.action == EventAction::kEndCall) {
     request.target += "/end";
   } else {

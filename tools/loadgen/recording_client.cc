@@ -103,7 +103,7 @@ void RecordingClient::StartRecording() {
          const RunTime now = clock_.GetNow();
          history_.failed_starts.push_back({NodeId(node_index), now - (scheduler_.GetNow() - send_time), now});
        },
-       plan_.GetFirstRegion(call_)},
+       plan_.GetGroup(call_).home_region.value_or(plan_.GetFirstRegion(call_))},
       [this, end_time](const json::value& summary) {
         history_.recording_id = GetString(summary, "recording_id");
         if (has_media_) poll_timer_.StartPeriodic(kPollInterval);

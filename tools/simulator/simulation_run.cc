@@ -7,6 +7,7 @@
 #include <deque>
 
 #include "base/io/webhook_transport.h"
+#include "server/node/node_incarnation.h"
 #include "tools/loadgen/call_pinner.h"
 #include "tools/simulator/fault_sampler.h"
 #include "tools/simulator/hosted_clients.h"
@@ -26,6 +27,7 @@ constexpr size_t kMinClientsPerHost = 16;
 constexpr size_t kMaxClientHostCount = 64;
 constexpr size_t kNodesPerExtraClientHost = 4;
 constexpr TimeDelta kStepDuration = 100ms;
+constexpr TimeDelta kCellJoinTimeout = 30s;
 constexpr uint16_t kWebhookPort = 8080;
 
 class HttpWebhookTransport final : public WebhookTransport {
@@ -77,6 +79,22 @@ Registration LogWithRunTime(const RunClock& clock) {
   return Registration([previous_logger] { spdlog::set_default_logger(previous_logger); });
 }
 
+// A cell takes no call until it has joined the directory, and every other cell has learned of that.
+Status WaitForCells(simulation::SimulatedWorld& world, SimulatedCluster& cluster) {
+  const DeploymentLayout& layout = cluster.GetLayout();
+  const auto knows_all_cells = [&](int node_index) {
+    const NodeIncarnation* node = cluster.FindIncarnation(node_index);
+    return node != nullptr && std::ranges::count(node->GetCellTable().GetCells(), CellState::kActive,
+                                                 &CellRecord::state) == layout.CountCells();
+  };
+  for (TimeDelta elapsed{}; elapsed < kCellJoinTimeout; elapsed += kStepDuration) {
+    if (std::ranges::all_of(std::views::iota(0, layout.CountNodes()), knows_all_cells)) return kOk;
+    world.RunFor(kStepDuration);
+  }
+  return Error{ErrorCode::kTimeout,
+               fmt::format("not all cells are active after {} s", ToSeconds(kCellJoinTimeout))};
+}
+
 Status PinCalls(simulation::SimulatedWorld& world, SimulatedCluster& cluster, const RunHistory& history) {
   if (cluster.GetLayout().CountCells() == 1) return kOk;
   simulation::SimulatedHost& host = world.AddSerialHost();
@@ -110,6 +128,7 @@ Status RunPlanInWorld(RunHistory& history, const SimulationOptions& options,
   SimulatedCluster cluster(world, workload.cluster, &sample, create_webhook_transport);
   if (const Status status = cluster.WaitUntilReady(); !status) return status;
 
+  if (const Status status = WaitForCells(world, cluster); !status) return status;
   if (const Status status = StoreRecordings(world, cluster, workload.cluster); !status) return status;
   if (const Status status = PinCalls(world, cluster, history); !status) return status;
 

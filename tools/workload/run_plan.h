@@ -80,7 +80,7 @@ struct RunPlan {
   std::vector<PlannedEvent> events;  // By time, then in file order.
 
   const CallGroup& GetGroup(const PlannedCall& call) const { return workload.groups[call.group_index]; }
-  // The region of the call's first member, where its application server is too.
+  // The region of the call's first member.
   int GetFirstRegion(const PlannedCall& call) const {
     return call.client_indexes.empty() ? 0 : clients[call.client_indexes.front()].region_index;
   }

@@ -28,6 +28,8 @@ constexpr TimeDelta kStartTimeout = 60s;
 constexpr TimeDelta kStopTimeout = 3s;
 constexpr TimeDelta kLeaderTimeout = 2s;
 constexpr TimeDelta kRequestTimeout = 250ms;
+// The listing asks every cell, which may be far away.
+constexpr TimeDelta kCellListTimeout = 3s;
 constexpr TimeDelta kRetryInterval = 20ms;
 // Go's runtime polls every 20 us after each message, which is a quarter of etcd's CPU time without this
 // slack.
@@ -247,15 +249,15 @@ class ProcessCluster final : public LocalCluster {
     return status;
   }
 
-  std::optional<std::string> ReadFromNode(int node_index, std::string target) {
+  std::optional<std::string> ReadFromNode(int node_index, std::string target,
+                                          TimeDelta timeout = kRequestTimeout) {
     const Result<HttpResponse> response = http_client_.SendRequestAndWait(
-        layout_.http_addresses[node_index], {"GET", std::move(target), "Bearer " + keys_.api_key},
-        kRequestTimeout);
+        layout_.http_addresses[node_index], {"GET", std::move(target), "Bearer " + keys_.api_key}, timeout);
     return response && response->status == 200 ? std::optional(response->body) : std::nullopt;
   }
 
   bool HaveCellsJoined(int node_index) {
-    const std::optional<std::string> body = ReadFromNode(node_index, "/v1/cells");
+    const std::optional<std::string> body = ReadFromNode(node_index, "/v1/cells", kCellListTimeout);
     if (!body) return false;
     const boost::json::array cells = boost::json::parse(*body).at("cells").as_array();
     return cells.size() == layout_.cells.size() &&

@@ -38,6 +38,7 @@ class NodeIncarnation {
   EdgeService& GetEdge() { return edge_; }
   const EdgeService& GetEdge() const { return edge_; }
   const OverloadControl& GetOverloadControl() const { return overload_; }
+  const CellTable& GetCellTable() const { return cell_table_; }
   const StreamRouter& GetStreamRouter() const { return stream_router_; }
   const RenditionHost& GetRenditionHost() const { return rendition_host_; }
   const ControllerService& GetControllerService() const { return controller_service_; }
