@@ -1,0 +1,69 @@
+# Simulating and checking several cells
+
+## The problem
+
+The checker asked questions of "the cluster": is there a fault now, is etcd down, are the slots used up. With twelve cells some fault is nearly always in effect
+somewhere, and each would have excused every call. Two promises also have no counterpart in one cell: that a fault elsewhere costs a call nothing, and that a call has one home.
+
+## Which faults count for a call
+
+| Option | Result |
+|---|---|
+| Keep one timeline, and add a cell argument to each question | About 60 call sites, and each forgotten one is a silent excuse. Not built. |
+| **One timeline per call**, with the events of the cells where it has a home or an edge at that time | The existing checks are unchanged. The histories of one cell give the same counts as before (five seeds compared). |
+| Derive the home from the plan | The default home depends on which join wins, and on load. Not built. |
+| **Take the home from the nodes' samples** (`controlled_calls`, with a lease) | Works in `bench` too, and shares no logic with the directory. Its resolution is 0.5 to 1 s. |
+
+Scoping alone was not enough. The `resume` check looks only at gaps that follow a fault, so a freeze during another cell's loss, once that loss is out of scope, would only have lowered
+`served_share`. Hence `isolation`: during any fault outside its scope, a call has no freeze, no lost connection and no join over 3 s.
+
+API requests go to any node, so the `admission`, `api` and `webhooks` checks keep the whole deployment's faults. Only "etcd is certainly down" is asked of the home.
+
+A partition is modelled as a dropped link of each client beyond it, which the checks already understood. It is no cause for a gap in the recording, and the `partition` check holds the home's side to the
+same rules as `isolation`.
+
+The loss of a cell is an outage that ends after 7 s, so the ordinary 3 s give 10 s. It lasts until the restart only where no fence is possible.
+
+## Can the checks fail?
+
+Each fact has a test that corrupts a correct history (`region_checks_test.cc`). The checks were also written before homes existed, when each cell served whichever calls reached it:
+
+| `global_peak.toml --scale 0.05` | Cells without homes |
+|---|---|
+| `single_home` | 55,661 of 65,806 facts violated |
+| `isolation` | 12,367 of 100,596 |
+| `local_edge_share` | 0.40 |
+| `region_copies_max` | 17 |
+
+## Copies per region
+
+Traffic between nodes is encrypted, so the simulated network cannot name a stream. Nodes list the streams whose parent is in another cell, and the checker counts them per region.
+That is a node's own word. `region_link_mbps`, which the network counts, bounds it: in `tests/faults/regions/partition.toml` it is 2.0 Mbit/s simulated and 2.2 on real processes.
+
+## Real links
+
+The test machine's kernel has no `netem`.
+
+| Option | Result |
+|---|---|
+| Delay inside each process | Misses etcd and TCP. |
+| One namespace, and policy routing by address | An outgoing TCP connection to a local address has no source region, so a partition would not cut the directory. |
+| **A namespace and a TUN device per region**, and one forwarding thread | Every packet of every process crosses it, at MTU 1500. With addresses in 127.0.0.0/8 and `route_localnet`, the processes need no setting for plain HTTP. |
+
+The first run never became ready. The guess was that the directory's requests timed out on the lossy links, which its log did show. The cause was the local cluster's own readiness poll,
+whose 250 ms are less than a listing of all cells takes.
+
+## One call of 50,000
+
+The media sample took whole calls, and this one would need about 40 GiB, so it had no media and no figures. Now its senders and rooms have media, with as many other viewers as the budget allows.
+Rooms cannot be left out, since a node sends its packets to each.
+
+## Review of earlier changes to the checker
+
+| Rule | Finding | Now |
+|---|---|---|
+| A replaced or departed session could resume during any fault, plus 3 s | With no excuse for a replacement, and none after a `participant.left` event, 5 of 600 seeds failed. The three that were traced resumed during a fault of etcd, after that event. | A replacement is excused only on a node that is cut off. No fault of a disk or a clock excuses anything. |
+| The same for a fault that starts up to 3 s after the leave | Without that margin, 1 of 1,500 seeds showed a bug: a new controller admitted closed sessions before it had loaded the call. | The bug is fixed. |
+| `control_plane_outage.toml` met its expectations with 2 of 12 seeds | The product was right. `admitted_served_share` needed no room to start speaking in the outage, and `denied_in_outage` needed one that does. | A group that always needs new transcodes, and `undenied_served_share` |
+
+On its full-size base, that scenario still counts 7 resumes. They are one screen's pause of 0.47 s, 0.9 s after etcd's return, probably for the keyframe of a client that was then admitted.
