@@ -3,7 +3,7 @@
 #include "base/io/await_transaction.h"
 #include "call/state/call_keys.h"
 #include "cluster/cells/directory_keys.h"
-#include "cluster/overload/overload_control.h"
+#include "cluster/overload/cluster_capacity.h"
 
 // See base/io/task.h for why no temporary is part of a co_await expression.
 namespace ronde {
@@ -37,7 +37,9 @@ CellAdmission CellProber::GetAdmission() const {
     const NodeLoad load = context_.membership.GetLoad(node.identity.id);
     total_share += std::max(load.GetShare(), load.is_refusing_clients ? 1.0 : 0.0);
   }
-  const double limit = GetAdmissionLimit(ClientPriority::kNewCall, nodes) * static_cast<double>(nodes.size());
+  const double limit =
+      MeasureClusterCapacity(context_.membership).GetAdmissionLimit(ClientPriority::kNewCall) *
+      static_cast<double>(nodes.size());
   return total_share < limit && nodes.front().IsSchedulable() ? CellAdmission::kAccepts
                                                               : CellAdmission::kFull;
 }
