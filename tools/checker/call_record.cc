@@ -111,17 +111,6 @@ std::vector<const WorkloadEvent*> CallRecord::FindClientEvents(ClientIndex clien
   return events;
 }
 
-bool CallRecord::HasLossyRoute(ClientIndex client_index, RunTime time) const {
-  const DeploymentLayout& layout = cluster.GetLayout();
-  return std::ranges::any_of(
-      history.clients[client_index].connections, [&](const ConnectionRecord& connection) {
-        return connection.joined_time && *connection.joined_time <= time &&
-               time <= connection.end_time.value_or(time) &&
-               layout.GetLink(GetRegion(client_index), layout.GetRegionOfNode(connection.node_id))
-                       .loss_percent > 0;
-      });
-}
-
 std::optional<RunTime> CallRecord::FindFirstCameraTime() const {
   const auto state =
       std::ranges::find_if(states, [](const CallState& state) { return !state.cameras.empty(); });

@@ -63,8 +63,6 @@ class CallRecord {
     return cluster.GetLayout().GetShortestDelay(GetRegion(client_index),
                                                 cluster.GetLayout().GetRegionOfNode(node_id));
   }
-  // Returns true if the client has moved to another region's node, over a link that loses packets.
-  bool HasLossyRoute(ClientIndex client_index, RunTime time) const;
   // Returns when the call's first camera was on.
   std::optional<RunTime> FindFirstCameraTime() const;
 
