@@ -55,10 +55,17 @@ class EtcdClusterTest : public ::testing::Test {
     return 0;
   }
 
+  ClusterLayout PrepareMemberLayout() {
+    ClusterLayout members_layout =
+        *PrepareClusterLayout(directory.GetPath(), {LocalCell()}, 20000, reservations);
+    members_layout.etcd_client_addresses.resize(kMemberCount);
+    members_layout.etcd_peer_addresses.resize(kMemberCount);
+    return members_layout;
+  }
+
   const TemporaryDirectory directory;
   PortReservations reservations;
-  const ClusterLayout layout =
-      *PrepareClusterLayout(directory.GetPath(), kMemberCount, 0, 20000, reservations);
+  const ClusterLayout layout = PrepareMemberLayout();
   const std::vector<HostAddress> member_addresses{layout.etcd_client_addresses.begin(),
                                                   layout.etcd_client_addresses.end()};
   std::deque<ChildProcess> members;

@@ -189,10 +189,11 @@ std::vector<std::string> MakeEtcdCommand(const std::filesystem::path& data_direc
                                          const ClusterLayout& layout, int host_index,
                                          EtcdTlsScope tls_scope) {
   const int first_index = host_index - host_index % ClusterLayout::kControlHostCount;
-  return MakeMemberCommand(data_directory,
-                           {"etcd", layout.etcd_client_addresses, layout.etcd_peer_addresses, first_index,
-                            ClusterLayout::kControlHostCount, kCellHeartbeatMs},
-                           host_index, tls_scope);
+  return MakeMemberCommand(
+      data_directory,
+      {"etcd", layout.etcd_client_addresses, layout.etcd_peer_addresses, first_index,
+       std::min<int>(ClusterLayout::kControlHostCount, layout.etcd_peer_addresses.size()), kCellHeartbeatMs},
+      host_index, tls_scope);
 }
 
 std::vector<std::string> MakeDirectoryCommand(const std::filesystem::path& data_directory,
