@@ -130,7 +130,12 @@ ControllerService::ControllerService(const ControllerContext& context, Recording
 std::vector<CallId> ControllerService::ListCalls() const {
   std::vector<CallId> call_ids;
   call_ids.reserve(controllers_.size());
-  for (const auto& [call_id, controller] : controllers_) call_ids.push_back(call_id);
+  for (const auto& [call_id, controller] : controllers_) {
+    // An edge can report to a cell that is no longer the call's home.
+    const CallRecord* record = coordinators_.at(call_id).FindRecord();
+    if (store_context_.home_claimer == nullptr || record == nullptr || record->head.sequence != 0)
+      call_ids.push_back(call_id);
+  }
   return call_ids;
 }
 

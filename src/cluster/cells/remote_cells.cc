@@ -137,13 +137,6 @@ void RemoteCells::HandleSender(const MessageSender& sender) {
 }
 
 void RemoteCells::ResolveHome(const CallId& call_id, HomeRequest request, CallDirectory::Callback callback) {
-  if (directory_ == nullptr) {
-    scheduler_.ScheduleTask(scheduler_.GetNow(), guard_.Bind([this, call_id, callback] {
-      SetHome(call_id, CellId{});
-      callback(std::optional(CallHome{}));
-    }));
-    return;
-  }
   directory_->ResolveHome(call_id, std::move(request),
                           guard_.Bind([this, call_id, callback = std::move(callback)](
                                           const Result<std::optional<CallHome>>& home) {
@@ -195,7 +188,7 @@ void RemoteCells::StartResolution(const CallId& call_id, Home& home) {
   if (home.is_resolving || scheduler_.GetNow() < home.next_resolution_time) return;
   home.is_resolving = true;
   home.next_resolution_time = scheduler_.GetNow() + kMinResolutionInterval;
-  if (home.cell_id && directory_ != nullptr) directory_->InvalidateHome(call_id);
+  if (home.cell_id) directory_->InvalidateHome(call_id);
   ResolveHome(call_id, {.may_create = true}, [this, call_id](const auto&) {
     if (const auto entry = homes_.find(call_id); entry != homes_.end()) entry->second.is_resolving = false;
   });

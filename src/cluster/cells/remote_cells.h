@@ -18,7 +18,7 @@ class RemoteCells : public RemoteNodes {
               std::vector<SocketAddress> monitor_addresses);
   ~RemoteCells() override;
 
-  // Without it, the first cell is the home of every call. `directory` is destroyed just before this object.
+  // `directory` must be set before a home is needed, and is destroyed just before this object.
   void SetDirectory(CallDirectory& directory) { directory_ = &directory; }
   const CellTable& GetTable() const { return table_; }
 
