@@ -17,10 +17,7 @@ struct PlanArguments {
   double cpu_factor = 1;
 };
 
-// One etcd carries the zone loss of a cell of this size. See docs/operate/regions.md.
-constexpr int kMaxCellNodeCount = 200;
-
-Result<int> PrintRegions(const tools::RunPlan& run_plan, TimeDelta recording_duration) {
+Result<int> PrintRegions(const tools::RunPlan& run_plan, TimeDelta recording_duration, double cpu_factor) {
   const tools::WorkloadCluster& cluster = run_plan.workload.cluster;
   TextTable table({"REGION", "PARTICIPANTS", "ENCODES", "CELLS", "NODES PER CELL", "SET BY", "CORES",
                    "LINK, MBIT/S", "DISK, GB"});
@@ -28,12 +25,10 @@ Result<int> PrintRegions(const tools::RunPlan& run_plan, TimeDelta recording_dur
   int total_node_count = 0;
   for (int index = 0; index < std::ssize(cluster.regions); ++index) {
     const tools::PeakDemand demand = tools::ComputePeakDemand(run_plan, index);
-    int cell_count = cluster.regions[index].cell_count - 1;
-    Result<tools::CapacityPlan> plan = tools::CapacityPlan{.node_count = INT_MAX};
-    while (plan && plan->node_count > kMaxCellNodeCount)
-      plan =
-          tools::CreateCapacityPlan(cluster, tools::DivideDemand(demand, ++cell_count), recording_duration);
+    const Result<tools::CapacityPlan> plan =
+        tools::CreateRegionPlan(cluster, index, demand, recording_duration, cpu_factor);
     if (!plan) return plan.GetError();
+    const int cell_count = plan->cell_count;
     const auto format = [](double value) { return fmt::format("{:.0f}", std::ceil(value)); };
     table.AddRow({cluster.regions[index].name, format(demand.participant_count), format(demand.slot_count),
                   format(cell_count), format(plan->node_count), std::string(plan->limiting_resource),
@@ -54,7 +49,8 @@ Result<int> PrintPlan(const PlanArguments& arguments) {
   if (!run_plan) return run_plan.GetError();
   tools::WorkloadCluster& cluster = run_plan->workload.cluster;
   if (arguments.has_real_pixels) cluster.encoder = tools::WorkloadEncoder::kSoftware;
-  if (!cluster.regions.empty()) return PrintRegions(*run_plan, FromSeconds(3600 * arguments.recording_hours));
+  if (!cluster.regions.empty())
+    return PrintRegions(*run_plan, FromSeconds(3600 * arguments.recording_hours), arguments.cpu_factor);
   const tools::PeakDemand demand = tools::ComputePeakDemand(*run_plan);
   const Result<tools::CapacityPlan> plan = tools::CreateCapacityPlan(
       cluster, demand, FromSeconds(3600 * arguments.recording_hours), arguments.cpu_factor);

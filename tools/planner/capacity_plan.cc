@@ -22,6 +22,8 @@ constexpr double kMaxUtilization = 0.75;
 // A segment needs three nodes, also with a zone or any two nodes down.
 constexpr int kMinSurvivorCount = 3;
 constexpr int kMinNodeCount = 5;
+// One etcd carries the zone loss of a cell of this size.
+constexpr int kMaxCellNodeCount = 200;
 constexpr double kMaxExtraNodeFactor = 1.1;
 
 int CountSurvivors(int node_count, int zone_count) {
@@ -94,6 +96,23 @@ Result<CapacityPlan> CreateCapacityPlan(const WorkloadCluster& cluster, const Pe
   plan.disk_bytes = demand.recorded_bits_per_second / 8 * ToSeconds(recording_duration) / kMaxUtilization /
                     plan.surviving_node_count;
   return plan;
+}
+
+Result<CapacityPlan> CreateRegionPlan(const WorkloadCluster& cluster, int region_index,
+                                      const PeakDemand& demand, TimeDelta recording_duration,
+                                      double cpu_factor) {
+  constexpr int kMaxCellCount = 256;
+  const WorkloadRegion& region = cluster.regions.at(region_index);
+  WorkloadCluster cell = cluster;
+  for (int cell_count = region.cell_count; cell_count <= kMaxCellCount; ++cell_count) {
+    cell.node_count = (region.node_count + cell_count - 1) / cell_count;
+    Result<CapacityPlan> plan =
+        CreateCapacityPlan(cell, DivideDemand(demand, cell_count), recording_duration, cpu_factor);
+    if (plan) plan->cell_count = cell_count;
+    if (!plan || plan->node_count <= kMaxCellNodeCount) return plan;
+  }
+  return Error{ErrorCode::kInvalidArgument, fmt::format("region={} needs more than {} cells of {} nodes",
+                                                        region.name, kMaxCellCount, kMaxCellNodeCount)};
 }
 
 }  // namespace ronde::tools

@@ -76,5 +76,16 @@ TEST(CapacityPlanTest, SurvivorsOfLargestZoneCarryEveryResource) {
   EXPECT_THAT(CreateCapacityPlan(cluster, demand, 1h).GetError().message, testing::HasSubstr("zones=2"));
 }
 
+TEST(RegionPlanTest, AddsCellsUntilEachHasAtMost200Nodes) {
+  const WorkloadCluster cluster{.node_count = 2400,
+                                .regions = {{.name = "eu", .cell_count = 2, .node_count = 400}}};
+  EXPECT_EQ(CreateRegionPlan(cluster, 0, {}, 1h)->cell_count, 2);
+  // Two thirds of 200 nodes have 3,192 slots.
+  const Result<CapacityPlan> plan = CreateRegionPlan(cluster, 0, {.slot_count = 10'000}, 1h);
+  EXPECT_EQ(plan->cell_count, 4);
+  EXPECT_LE(plan->node_count, 200);
+  EXPECT_FALSE(CreateRegionPlan(cluster, 0, {.slot_count = 1e6}, 1h));
+}
+
 }  // namespace
 }  // namespace ronde::tools

@@ -1,0 +1,41 @@
+# One home per call
+
+## Problem
+
+Applications choose call IDs, and a call starts with its first join. So two regions can get the first join of one ID at the same moment, or on both sides of a partition.
+Three goals conflict: one home per call, a home near the first participant, and new calls on both sides of a partition. No design has all three for every ID: a cut-off
+region cannot know that the other side has not started the same call.
+
+## Options
+
+| Design | Home near the caller | In a partition or with a cell down | Cost of a new call |
+|---|---|---|---|
+| Hash ranges of IDs, each with a fixed home cell | No: one in three with three equal regions | Each side starts only the IDs that hash to it | Nothing |
+| Hash ranges with a registrar cell that records the home | Yes | A lost cell blocks its share of all new IDs, in every region. Cutting off 2 of 12 cells blocks a sixth of the majority's new calls. | A round trip to a random region |
+| **A claim in an etcd that spans the regions** | Yes | The majority starts every ID, and the minority none. | One commit between regions |
+| **A region in the ID, and agreement among that region's cells** | By the application's choice | Each region starts its own, while all its cells are up. | One more local commit, and one probe per cell of the region |
+
+The first two rows are arithmetic; they were not built. The last two are built, and complement each other: the API falls back to a regional ID when it generates one without the directory.
+
+## Decisions
+
+- **The head is the fact.** A first sketch kept a term per home in the directory and in each resume token. With "the home is where the head is", a stale cache can only cause a
+  `wrong_home` refusal, and a running call can be found by asking the cells.
+- **Release without a lease.** A claim that expires would need clocks, and the directory during a running call. The sweep key aborts every claim in progress instead, at the price that
+  a new call repeats its claim if it meets the sweep, once a minute.
+- **Only monitors connect to the directory**, so it has 60 clients for 2,400 nodes.
+- **Short PINs live in the directory**, because they must be unique. So they stop working without it. Digest credentials and long PINs do not.
+
+## The model
+
+The first model had two sweepers in one cell and four revisions of each key, and did not finish in a minute. With one sweeper per cell, three revisions of the claim and two intents, it has
+251,366 states, and each of the six variants without one rule fails.
+
+## Not built
+
+The calls of a lost cell do not move. That needs each removal and mute at a partner cell before its 200, a lease that the old cell obeys (renewed by the partner or by the directory,
+so that neither alone is an off switch), and epochs that rise across cells.
+
+## A planner that never ended
+
+`ronde plan` added cells until each had at most 200 nodes, but kept the workload's total of 2,400 nodes as each cell's minimum. The search is now bounded, and divides the nodes too.
