@@ -37,3 +37,6 @@ without a re-INVITE is not heard until the node's own re-INVITE, after 30 s.
 **The quarantine was a denial of service.** A model tester dialled the entry screen without a secret and vanished. Each such caller set two pairs aside for a day, so ten of them
 filled a range of 20 pairs, and the idle node refused every room, also after a restart. The ports of a caller that never joined a call are now released when its session ends.
 Such a caller is kept apart from the port's next room only while it still sends, as in 0.2.1.
+
+**Entry screens and crashes.** A crash still set those ports aside. They now leave the list when they are announced, and enter it again before the join that follows the PIN, which costs one write.
+[Takeovers](room_takeover_time.md) no longer wait for the observation.

@@ -32,8 +32,8 @@ Revision GetHeadRevision(const MetadataResponse& response) {
 }  // namespace
 
 bool CallStore::Batch::IsFull() const {
-  return changes.sessions.size() >= kMaxSessionWriteCount || dialog_size >= kMaxDialogWriteSize ||
-         command_count >= kMaxCommandCount;
+  return changes.sessions.size() + dialog_count >= kMaxSessionWriteCount ||
+         dialog_size >= kMaxDialogWriteSize || command_count >= kMaxCommandCount;
 }
 
 CallStore::CallStore(const CallStoreContext& context, CallId call_id, Callbacks callbacks)
@@ -156,9 +156,7 @@ Task<Status> CallStore::ReadRecord() {
   while (true) {
     const std::vector<MetadataEntry>& entries = response->reads.back();
     for (const MetadataEntry& entry : entries) {
-      const Result<SessionRecord> session = SessionFormat::Decode(entry.value, entry.key);
-      if (!session) co_return session.GetError();
-      record->SetSession(session->id, *session);
+      if (const Status status = DecodeSessionEntry(entry, *record); !status) co_return status.GetError();
     }
     if (std::ssize(entries) < kSessionPageSize) break;
     transaction.reads.back().start_after = entries.back().key;
@@ -183,9 +181,12 @@ Result<CommandResult> CallStore::AddCommand(Batch& batch, const CallCommand& com
   const CommandResult result = changes->result;
   if (changes->head.sequence == working_.head.sequence) return result;
   is_working_current_ = false;
-  changes->ApplyTo(working_);
-  for (const auto& [participant_id, session] : changes->sessions)
+  for (const auto& [participant_id, session] : changes->sessions) {
+    if (!ChangesDialogKey(working_, participant_id, session)) continue;
+    ++batch.dialog_count;
     batch.dialog_size += session && session->dialog ? session->dialog->ciphertext.size() : 0;
+  }
+  changes->ApplyTo(working_);
   batch.changes.AppendChanges(*std::move(changes));
   batch.needs_write = true;
   ++batch.command_count;
