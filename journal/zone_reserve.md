@@ -13,9 +13,9 @@ seconds were served. The simulator gave 54%, and half of the viewers were still 
 
 | Question | Options | Choice |
 |---|---|---|
-| The limit | A constant for three zones; from the zones | 90% of the capacity outside the largest zone |
+| The limit | A constant for three zones; from the zones | 87% of the capacity outside the largest zone |
 | A node's capacity | Its clients over its measured load; its cores and configured link | The latter. The largest of several noisy sums is too large, and would waste capacity. |
-| Two live zones | Reserve for another loss, 45%; keep 60% | 60%. Two zones cannot both keep etcd's majority, and a half-idle cluster would refuse calls during an outage. |
+| Two live zones | Reserve for another loss, 44%; keep 58% | 58%. Two zones cannot both keep etcd's majority, and a half-idle cluster would refuse calls during an outage. |
 | Standbys of a call | By hash; the owner tries up to eight hashes | The latter. It needs no message, and each name still ranks the other nodes by rendezvous hash. |
 | When full cores shed | Above 96%; only with a queue of 5 ms too | With the queue. Real survivors ran at 94 to 99% with a queue of 1 to 3 ms, and shed and restored every few seconds. |
 
@@ -31,8 +31,31 @@ Two seeds of that workload, with 546 of 1,920 clients admitted. The figures are 
 | That, with standbys by hash | 0.984, 0.994 | 1, 1 | 1, 1 | 1, 1 |
 | That, with video returning below 88% | 0.84, 0.85 | 0.97, 0.998 | 0.98, 1 | 1, 1 |
 
-With survivors at 92% and 5 points of imbalance per node, one survivor reached 96% and shed 2 to 3% of the seconds again, so they are 90% and 4 points.
+With survivors at 92% and 5 points of imbalance per node, one survivor reached 96% and shed 2 to 3% of the seconds again, so these runs have 90% and 4 points.
 Even standbys gained little in these two seeds; a hash gives one of two survivors 4 more of 32 calls on average.
+
+## Reservations
+
+With the lower limit and measured costs, `PlannedClusterTest` had 39 clients refused at a true load of 40%: each call of four held room for six during 8 s. Those reservations had also
+hidden a margin, since a cluster under a burst of calls stopped well below its limit. Each row has 8 to 16 seeds of that workload, and of 80 calls on three slow nodes that lose a zone.
+
+| Variant | Planned: mean of refused clients | Zone's loss: admitted | Seeds below 0.999 |
+|---|---|---|---|
+| Survivors at 90% | 39 (one seed) | 165 | 0 of 16 |
+| Reservations may fill a node to 85%, and exceed the mean's limit by 12 points | 3 | 183 | 0 of 10 |
+| The same with 8 points, and they end 2 s after the latest join | 0 | 198 | 1 of 8 |
+| An allowance that shrinks as the lowest recent mean nears the limit | 0 | 198 | 1 of 8 |
+| **8 points and 2 s, with survivors at 87%** | Under 0.5 | 192 | 0 of 16 |
+
+**Failed attempt: a full survivor hands calls to another.** On 12 slow nodes the mean served share of four seeds was 0.983 with it and 0.999 without, since a handover adds keyframes
+to two nodes that are nearly full. That version also counted standby connections as clients, and was not measured again without that error. The error had made two survivors hand
+four of six calls to a node that returned; a node now moves only calls that reduce the imbalance.
+
+## Encoders
+
+The reserve left out the encoders, which share the cores: a zone's loss adds half to the packet path, and takes that time from running renditions ([TIME-11](time_11_unreported_frame_rate.md)).
+A node now refuses clients once the encoders' share of its cores plus the packet path's after the loss exceeds 96%, and counts resumed clients before their media when it admits a rendition.
+The simulator gives encoders their own cores, so only a unit test shows this.
 
 ## Real processes
 

@@ -5,10 +5,9 @@
 namespace ronde {
 namespace {
 
-// The load of the survivors of a zone's loss. The distance to shedding covers their imbalance.
-constexpr double kMaxSurvivorLoad = 0.90;
-// Without a reserve, the calls that were admitted need room to change their views and layers.
-constexpr double kMaxJoinLimit = 0.89;
+// The load of the survivors of a zone's loss. The distance to shedding covers their imbalance, and the
+// calls that several nodes admit at the same moment.
+constexpr double kMaxSurvivorLoad = 0.87;
 // Lets the calls that were admitted fill up.
 constexpr double kJoinAllowance = 0.04;
 // The reserve is the cluster's, so one node may exceed the limit by this much while the mean does not.
@@ -17,7 +16,7 @@ constexpr double kImbalanceAllowance = 0.04;
 }  // namespace
 
 double ClusterCapacity::GetAdmissionLimit(ClientPriority priority) const {
-  const double join_limit = std::min(kMaxSurvivorLoad * (1 - reserved_share), kMaxJoinLimit);
+  const double join_limit = kMaxSurvivorLoad * (1 - reserved_share);
   return priority == ClientPriority::kNewCall ? join_limit * (1 - kJoinAllowance) : join_limit;
 }
 

@@ -23,6 +23,11 @@ class OverloadControlTest : public testing::Test {
                         .queue_delay = demand * client_cost_ > 1 ? 400ms : 1ms,
                         .encoder_load = encoder_load_,
                         .link = {.sent_bytes = bytes}};
+    if (encoder_core_share_ > 0) {
+      usage.encoder_core_share = encoder_core_share_;
+      usage.packet_path_core_share = usage.packet_path_load;
+      usage.encoder_load = encoder_core_share_ / (1 - usage.packet_path_load);
+    }
     if (bytes >= link_bytes) usage.link = {bytes, OverloadControl::kSampleInterval, bytes};
     if (bytes < link_bytes && 2 * bytes > link_bytes) usage.link = {bytes, 10ms, link_bytes / 10};
     if (stalled_sample_count_ == 0) return usage;
@@ -64,6 +69,7 @@ class OverloadControlTest : public testing::Test {
   double client_cost_ = 1.0 / 600;
   double bytes_per_client_ = 20'000;
   double encoder_load_ = 0;
+  double encoder_core_share_ = 0;  // If set, the encoders share one core with the packet path.
   DataRate link_rate_ = DataRate::FromKbps(10'000'000);
   int stalled_sample_count_ = 0;
   int max_starting_rendition_count_ = std::numeric_limits<int>::max();
@@ -169,8 +175,8 @@ TEST_F(OverloadControlTest, AdmitsBurstOnlyUpToReserveAndThenByPriority) {
   OfferClients(ClientPriority::kNewCall, 1, 20s);
   const size_t new_call_count = clients_.size();
   OfferClients(ClientPriority::kJoin, 1, 10s);
-  EXPECT_NEAR(new_call_count, 346, 15);
-  EXPECT_NEAR(clients_.size(), 360, 15);
+  EXPECT_NEAR(new_call_count, 334, 15);
+  EXPECT_NEAR(clients_.size(), 348, 15);
 }
 
 TEST_F(OverloadControlTest, ReservesRoomForNewCallsToFillAndAlignsRetriesOfOneCall) {
@@ -178,7 +184,7 @@ TEST_F(OverloadControlTest, ReservesRoomForNewCallsToFillAndAlignsRetriesOfOneCa
   int call_count = 0;
   for (; call_count < 1000 && control_->AdmitClient(ClientPriority::kNewCall, "new"); ++call_count)
     clients_.push_back(control_->AddClient(ClientPriority::kNewCall, std::to_string(call_count), 1));
-  EXPECT_NEAR(call_count, 60, 10);
+  EXPECT_NEAR(call_count, 72, 10);
   EXPECT_TRUE(control_->AdmitClient(ClientPriority::kJoin, "0"));
 
   const auto get_retry_time = [this](const CallId& call_id) {
@@ -199,19 +205,19 @@ TEST_F(OverloadControlTest, ReservesTheCapacityOfTheLargestZone) {
     world_.RunFor(1s);
     return MeasureClusterCapacity(membership).GetAdmissionLimit(ClientPriority::kJoin);
   };
-  EXPECT_DOUBLE_EQ(get_limit(), 0.9 * 2 / 3);
+  EXPECT_DOUBLE_EQ(get_limit(), 0.87 * 2 / 3);
   cluster_->AddNode("zone-3", 24);
-  EXPECT_DOUBLE_EQ(get_limit(), 0.9 * 3 / 4);
+  EXPECT_DOUBLE_EQ(get_limit(), 0.87 * 3 / 4);
   cluster_->AddNode("zone-3", 24);
-  EXPECT_DOUBLE_EQ(get_limit(), 0.9 * 3 / 5);
+  EXPECT_DOUBLE_EQ(get_limit(), 0.87 * 3 / 5);
   membership.SetLoad(NodeId{1}, {.load_percent = 50, .capacity = 4 * membership.GetLoad(NodeId{0}).capacity});
-  EXPECT_DOUBLE_EQ(get_limit(), 0.9 * 4 / 8);
+  EXPECT_DOUBLE_EQ(get_limit(), 0.87 * 4 / 8);
   EXPECT_DOUBLE_EQ(MeasureClusterCapacity(membership).mean_load, 0.25);
 }
 
 TEST_F(OverloadControlTest, KeepsItsLimitWhileOneZoneOfThreeIsDown) {
   Start(2);
-  EXPECT_DOUBLE_EQ(control_->GetClusterCapacity().GetAdmissionLimit(ClientPriority::kJoin), 0.9 * 2 / 3);
+  EXPECT_DOUBLE_EQ(control_->GetClusterCapacity().GetAdmissionLimit(ClientPriority::kJoin), 0.87 * 2 / 3);
 }
 
 TEST_F(OverloadControlTest, EmptyNodeAdmitsABurstAtTheCostThatOthersHaveMeasured) {
@@ -221,7 +227,7 @@ TEST_F(OverloadControlTest, EmptyNodeAdmitsABurstAtTheCostThatOthersHaveMeasured
   int call_count = 0;
   for (; call_count < 1000 && control_->AdmitClient(ClientPriority::kNewCall, "new"); ++call_count)
     clients_.push_back(control_->AddClient(ClientPriority::kNewCall, std::to_string(call_count), 1));
-  EXPECT_NEAR(call_count, 6, 1);
+  EXPECT_NEAR(call_count, 8, 1);
 }
 
 TEST_F(OverloadControlTest, SpreadsRetriesWhileRefusalsTakeTooMuchTime) {
@@ -362,6 +368,19 @@ TEST_F(OverloadControlTest, ProtectsRunningRenditions) {
   encoder_load_ = 0.95;
   world_.RunFor(2s);
   EXPECT_FALSE(control_->AdmitClient(ClientPriority::kJoin, "call"));
+}
+
+TEST_F(OverloadControlTest, LeavesRunningRenditionsTheirCoresThroughAZonesLoss) {
+  encoder_core_share_ = 0.5;
+  Start();
+  world_.RunFor(2s);
+  OfferClients(ClientPriority::kNewCall, 1, 40s);
+  const auto client_count = static_cast<int>(clients_.size());
+  EXPECT_NEAR(client_count, (0.96 - 0.5) * 600 / 1.5, 6);
+  ASSERT_TRUE(control_->HasRoomForRendition(10));
+  // A failed node's renditions arrive before the media of its clients.
+  OfferClients(ClientPriority::kResume, client_count / 2, 100ms);
+  EXPECT_FALSE(control_->HasRoomForRendition(10));
 }
 
 TEST(LinkCapacityTest, ForgetsLimitThatWasLifted) {
