@@ -39,3 +39,9 @@ so that neither alone is an off switch), and epochs that rise across cells.
 ## A planner that never ended
 
 `ronde plan` added cells until each had at most 200 nodes, but kept the workload's total of 2,400 nodes as each cell's minimum. The search is now bounded, and divides the nodes too.
+
+## Late refusals (CELL-2)
+
+Finding a home is a chain of probes, each with its own timeout, so a refusal can take 5 to 7 s. A deadline of 850 ms and two round trips on each caller's wait, with the search continuing
+behind it, made the API's refusals prompt, but six of seeds 100 to 180 failed with it and without it. An unmeasured round trip counts as 300 ms, the commit's own wait comes on top, and a cut-off
+client also waits for its probes of other regions. It also hid the cause `no_cell_available`. It was removed. One deadline for the whole join is the next design to try.
