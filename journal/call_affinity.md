@@ -15,7 +15,7 @@ No design with several threads can beat eight separate nodes of one core each, s
 | 8 x 1 | 384 | 7.1 | 6.7 | 4.1 / 11.0 |
 | 8 x 1 | 480 | 8.0 | | 56% delivered |
 
-**Sharing nothing reaches about 6.5 times one core here, so 7.2 cannot be shown on this machine.** A packet costs a quarter more once the other vCPUs are busy with clients. The guest sees no
+**Sharing nothing reaches about 6.5 times one core here, so 7.2 is unlikely on this machine.** That takes 58 meetings for one core, an estimate: no smaller load ran on this machine. A packet costs a quarter more once the other vCPUs are busy with clients. The guest sees no
 topology, so whether the cause is shared cores or shared caches is unknown. Sixteen cores were not measured: they would leave the clients too few.
 
 A profile of one core has 63% in the kernel, 26% in Ronde and 6% in AES-GCM. Routing, from `ParticipantSession::HandleFrame` to `ReceiveSlot::SendFrame`, is about 8%, and call control about 1%. So the main thread limits
@@ -45,7 +45,7 @@ With C a frame of an ordinary call touches one thread, and the edge and the rout
 **C lost.** It lowers the median and carries no more meetings. Once the main thread shares a core, it is handed the lock while it waits for that core, and all threads spin. With 2,300 viewers, C with eight threads had a p99 of 9.8 ms
 against 11.1 without it, for 11% more CPU time. It is in `7f166901`, with its tests in `a74fe8b1`.
 
-**An edge and a router per loop were not built.** With A and B a media thread carries 47 meetings, and a separate node 48, so by calculation they would gain the main thread's core: a seventh. They would also lift the limit of twelve threads.
+**An edge and a router per loop were not built.** With A and B a media thread carries 46 meetings or more, and a separate node just under 48, so by calculation they would gain the main thread's core: a seventh. They would also lift the limit of twelve threads.
 They need a replica or a proxy per loop for the membership, the messenger, admission, the history, speech recording and each WebSocket, and a second mechanism for a large call, which a controller knows as one edge per node.
 
 ## Steering
