@@ -82,7 +82,7 @@ class SpeechInspector {
         turn_start_time = sent->capture_time;
       const TimeDelta offset = packet.time - sent->capture_time;
       speech_offset_ = std::min(offset, speech_offset_.value_or(offset));
-      recorded_packets_.emplace(packet.participant_id, packet.packet_number);
+      recorded_packets_.emplace(std::pair(packet.participant_id, packet.packet_number), offset);
 
       const auto video = video_offsets_.lower_bound(packet.time);
       if (video == video_offsets_.end() || video->first > packet.time + kResumeDeadline ||
@@ -105,14 +105,22 @@ class SpeechInspector {
            });
   }
 
+  // A speaker in another region is recorded later than those of the home, by its link's delay.
+  TimeDelta GetSpeechOffset(ParticipantId participant_id, uint32_t packet_number) const {
+    auto previous = recorded_packets_.lower_bound({participant_id, packet_number});
+    if (call_.plan.workload.cluster.regions.size() > 1 && previous != recorded_packets_.begin() &&
+        (--previous)->first.first == participant_id)
+      return previous->second;
+    // Without a recorded packet, only the start relates the two clocks.
+    return speech_offset_.value_or(recording_.speech->start - start_time_);
+  }
+
   void CheckHeardPacket(ParticipantId participant_id, uint32_t packet_number) {
     const SentSpeechRecord* sent = call_.FindSentSpeech(participant_id, packet_number);
     if (sent == nullptr || sent->capture_time < start_time_ + kStartupAllowance ||
         sent->capture_time > recording_.stop_request_time - kInFlightAllowance)
       return;
-    // Without a recorded packet, only the start relates the two clocks.
-    const TimeDelta time =
-        sent->capture_time + speech_offset_.value_or(recording_.speech->start - start_time_);
+    const TimeDelta time = sent->capture_time + GetSpeechOffset(participant_id, packet_number);
     const auto marks_packet = [&](const ListedGapRecord& gap) { return gap.start <= time && time < gap.end; };
     const bool is_marked = std::ranges::any_of(recording_.speech->gaps, marks_packet);
     // A marker makes a loss explicit, not acceptable. An edge holds a late packet for up to 5.5 s.
@@ -133,7 +141,7 @@ class SpeechInspector {
   // speech.
   std::map<TimeDelta, TimeDelta> video_offsets_;
   std::optional<TimeDelta> speech_offset_;
-  std::set<std::pair<ParticipantId, uint32_t>> recorded_packets_;
+  std::map<std::pair<ParticipantId, uint32_t>, TimeDelta> recorded_packets_;  // With each one's offset.
 };
 
 }  // namespace

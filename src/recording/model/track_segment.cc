@@ -1,5 +1,7 @@
 #include "recording/model/track_segment.h"
 
+#include <algorithm>
+
 #include "base/hash.h"
 #include "base/record_format.h"
 
@@ -24,6 +26,29 @@ struct StoredTracks {
 using TrackFormat = RecordFormat<StoredTracks, 2>;
 
 }  // namespace
+
+void RemoveRepeatedPackets(std::vector<SpeechPacket>& packets) {
+  // Each ledger estimates a packet's time by itself.
+  constexpr TimeDelta kMaxTimeDifference = 300ms;
+  std::ranges::stable_sort(packets, {}, &SpeechPacket::time);
+  std::vector<bool> is_repeated(packets.size());
+  for (size_t index = 0; index < packets.size(); ++index) {
+    const SpeechPacket& packet = packets[index];
+    for (size_t later_index = index + 1;
+         later_index < packets.size() && packets[later_index].time - packet.time <= kMaxTimeDifference;
+         ++later_index) {
+      const SpeechPacket& later = packets[later_index];
+      if (later.ledger_number != packet.ledger_number && later.payload == packet.payload)
+        is_repeated[later.ledger_number > packet.ledger_number ? later_index : index] = true;
+    }
+  }
+  std::vector<SpeechPacket> unique_packets;
+  unique_packets.reserve(packets.size());
+  for (size_t index = 0; index < packets.size(); ++index) {
+    if (!is_repeated[index]) unique_packets.push_back(std::move(packets[index]));
+  }
+  packets = std::move(unique_packets);
+}
 
 uint64_t GetIdentityBit(std::string_view identity) {
   return uint64_t{1} << (ComputeHash(AsBytes(identity)) % 63);

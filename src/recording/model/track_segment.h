@@ -25,6 +25,11 @@ struct SpeechPacket {
 // The packets of each identity.
 using SpeechTracks = std::map<std::string, std::vector<SpeechPacket>>;
 
+// A remote edge repeats its unacknowledged packets to the next controller, although the previous one may have
+// saved them. Removes each packet whose payload an earlier ledger has at nearly the same time, and sorts
+// `packets` by time.
+void RemoveRepeatedPackets(std::vector<SpeechPacket>& packets);
+
 // No earlier segment of the ledger has one of the segment's identities.
 inline constexpr uint64_t kNewIdentityBit = uint64_t{1} << 63;
 // One of the other 63 bits.

@@ -51,7 +51,7 @@ std::vector<uint32_t> SelectSegments(const std::vector<TrackEntry>& entries, con
 
 // The packets of two sessions, which overlap at a handover, are not interleaved.
 void SortPackets(std::vector<SpeechPacket>& packets) {
-  std::ranges::stable_sort(packets, {}, &SpeechPacket::time);
+  RemoveRepeatedPackets(packets);
   for (auto begin = packets.begin(); (begin = std::ranges::adjacent_find(
                                           begin, packets.end(), {}, &SpeechPacket::time)) != packets.end();) {
     auto end = begin;
