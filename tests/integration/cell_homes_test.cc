@@ -1,6 +1,7 @@
 // Where calls get their homes in a deployment, and when they lose them.
 
 #include "call/home/claim_sweeper.h"
+#include "testing/known_issue.h"
 #include "tests/integration/cell_test_support.h"
 
 namespace ronde::tools {
@@ -145,6 +146,20 @@ TEST_F(CellHomesTest, GrantsNoHomeAfterTheDirectoryHasLostItsData) {
   EXPECT_EQ(CreateCall(0, "call").at("cell"), "us-0");
   EXPECT_EQ(GetCause(CreateCall(0, "new", 503)), "directory_unavailable");
   EXPECT_THAT(ListHomes("call"), ElementsAre(2));
+}
+
+TEST_F(CellHomesTest, KnownIssueACallKeepsOneHomeAfterTheDirectoryIsRestored) {
+  ASSERT_EQ(CreateCall(kUsNode, "call").at("cell"), "us-0");
+  // A backup from before the call has the same cell table.
+  simulation::SimulatedMetadataService& directory = *cluster_.FindDirectoryService();
+  for (const char* prefix : {"/ronde/directory/homes/", "/ronde/directory/claims/"}) {
+    for (const MetadataEntry& entry : directory.ReadRange({prefix, true}))
+      ASSERT_TRUE(directory.ApplyTransaction({.writes = {{entry.key}}}));
+  }
+  api_node_index_ = 0;
+  SendRequest(
+      {"POST", "/v1/calls", "Bearer " + cluster_.GetEndpoints().keys.api_key, R"({"call_id": "call"})"});
+  ExpectKnownIssue("CELL-4", ListHomes("call").size() == 1);
 }
 
 class ConcurrentClaimsTest : public CellHomesTest, public testing::WithParamInterface<int> {

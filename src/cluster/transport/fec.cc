@@ -110,7 +110,7 @@ void FecEncoder::WriteRepair(Timestamp now, size_t max_size, RecordWriter& write
 
 void FecDecoder::AddPacket(uint64_t packet_number, ByteView payload) {
   std::optional<Packet>& packet = packets_[packet_number % packets_.size()];
-  if (!packet) packet.emplace();
+  if (!packet) packet = Packet{};
   if (packet->number > packet_number) return;
   packet->number = packet_number;
   packet->payload.assign(payload.begin(), payload.end());
