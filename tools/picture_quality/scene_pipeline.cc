@@ -54,6 +54,7 @@ Result<PictureQuality> MeasurePictureQuality(const CompositeScene& scene, TimeDe
   ScenePipeline pipeline(scene);
   const std::unique_ptr<ImageDecoder> decoder = CreateH264Decoder();
   std::vector<ClipPlayer> players;
+  players.reserve(scene.inputs.size());
   for (const SceneInput& input : scene.inputs) players.emplace_back(*input.clip, input.kind, input.format);
   std::array<uint64_t, 3> squared_errors{};
   uint64_t pixel_count = 0;
