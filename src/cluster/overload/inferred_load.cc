@@ -16,17 +16,26 @@ constexpr double kRecoveryLoad = 0.88;
 // faster fall renews the excess more often.
 constexpr double kDecreaseWhileShedding = 0.0008;
 constexpr double kDecrease = 0.004;
+// Restores two levels in 2 s. If that renews the excess, it is no burst any more.
+constexpr double kDecreaseAfterBurst = 0.008;
+// Without an excess. A later one starts a new series.
+constexpr int kSeriesTimeoutSampleCount = 300;
 
 }  // namespace
 
 void InferredLoad::AddSample(bool has_excess, bool is_shedding) {
   // Shedding for another cause must neither deepen nor last longer through a short excess.
   is_cause_of_shedding_ = is_shedding && (is_cause_of_shedding_ || load_ > LoadShedder::kMaxLoad);
+  if (series_age_ - series_span_ > kSeriesTimeoutSampleCount) series_age_ = series_span_ = 0;
+  if (has_excess || series_age_ > 0) ++series_age_;
   if (has_excess) {
+    series_span_ = series_age_;
     load_ = is_cause_of_shedding_ ? kMaxLoad : std::clamp(load_ + increase_, kInitialLoad, kMaxLoad);
     return;
   }
-  load_ = std::min(load_, kRecoveryLoad) - (is_cause_of_shedding_ ? kDecreaseWhileShedding : kDecrease);
+  const double shedding_decrease =
+      series_span_ < max_burst_sample_count_ ? kDecreaseAfterBurst : kDecreaseWhileShedding;
+  load_ = std::min(load_, kRecoveryLoad) - (is_cause_of_shedding_ ? shedding_decrease : kDecrease);
   if (load_ < kMinLoad) load_ = 0;
 }
 

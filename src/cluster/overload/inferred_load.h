@@ -1,5 +1,7 @@
 #pragma once
 
+#include <cstdint>
+
 namespace ronde {
 
 // The load of a resource whose capacity is unknown, inferred from whether it keeps up. An excess raises the
@@ -7,7 +9,9 @@ namespace ronde {
 class InferredLoad {
  public:
   // `increase` is per sample with an excess. Shedding begins when the increases sum to 0.16.
-  explicit InferredLoad(double increase) : increase_(increase) {}
+  // Video returns quickly after excesses that span fewer than `max_burst_sample_count`.
+  explicit InferredLoad(double increase, int max_burst_sample_count = 0)
+      : increase_(increase), max_burst_sample_count_(max_burst_sample_count) {}
 
   void AddSample(bool has_excess, bool is_shedding);
   // The load for LoadShedder, which restores video only as far as every load allows.
@@ -17,7 +21,11 @@ class InferredLoad {
 
  private:
   const double increase_;
+  const int max_burst_sample_count_;
   double load_ = 0;
+  // In samples, from the first of the recent excesses to the present and to the latest.
+  int64_t series_age_ = 0;
+  int64_t series_span_ = 0;
   bool is_cause_of_shedding_ = false;
 };
 

@@ -4,6 +4,7 @@
 
 #include <cmath>
 
+#include "base/failover_budget.h"
 #include "base/hash.h"
 #include "base/io/backoff.h"
 
@@ -88,7 +89,7 @@ OverloadControl::OverloadControl(Config config, Scheduler& scheduler, Membership
       counters_(counters),
       link_capacity_(config_.link_rate),
       network_(kNetworkLoadIncrease),
-      shared_cores_(kSharedCoreLoadIncrease),
+      shared_cores_(kSharedCoreLoadIncrease, kFailoverDeadline / kSampleInterval),
       sample_time_(scheduler.GetNow()),
       sample_timer_(scheduler, [this] { TakeSample(); }, Timer::Priority::kUrgent) {
   for (const std::string_view name : kClassNames)

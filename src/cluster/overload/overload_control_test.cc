@@ -159,6 +159,23 @@ TEST_F(OverloadControlTest, ShedsWhileEncodersSkipPicturesOnFullCores) {
   EXPECT_EQ(control_->GetSheddingDepth(), 0);
 }
 
+TEST_F(OverloadControlTest, RestoresVideoQuicklyAfterEncodersSkippedPicturesOnlyOnce) {
+  Start();
+  OfferClients(ClientPriority::kResume, 6, 6s);
+  world_.RunFor(3s);
+  encoder_load_ = 1;
+  const auto measure_depth_after_burst = [&] {
+    for (int index = 0; index < 20; ++index, ++skipped_picture_count_) world_.RunFor(100ms);
+    EXPECT_GT(control_->GetSheddingDepth(), 1);
+    world_.RunFor(2500ms);
+    return control_->GetSheddingDepth();
+  };
+  EXPECT_EQ(measure_depth_after_burst(), 0);
+  EXPECT_GT(measure_depth_after_burst(), 1) << "the cores are too few";
+  world_.RunFor(40s);
+  EXPECT_EQ(measure_depth_after_burst(), 0);
+}
+
 TEST_F(OverloadControlTest, AdmitsBurstOnlyUpToReserveAndThenByPriority) {
   Start();
   OfferClients(ClientPriority::kNewCall, 200, 10s);
