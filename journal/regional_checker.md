@@ -58,6 +58,34 @@ whose 250 ms are less than a listing of all cells takes.
 The media sample took whole calls, and this one would need about 40 GiB, so it had no media and no figures. Now its senders and rooms have media, with as many other viewers as the budget allows.
 Rooms cannot be left out, since a node sends its packets to each.
 
+## Results
+
+**Random faults.** Of 2,000 new seeds (1001 to 3000), 125 failed, so the goal of 5,000 clean seeds is not met. None violated `residency` or `single_home`.
+
+| Seeds, about | Cause | Now |
+|---|---|---|
+| 63 | A late refusal without the directory or the home's etcd | CELL-2 |
+| 34 | A late resume, or a hole in the recording, after a cell's loss or return | Mostly CELL-1 |
+| 8 | A packet of speech lost between regions | CELL-6 |
+| 7 | A duplicate or misplaced packet in a track | Duplicates are fixed, and CELL-7 remains |
+| 6 | Speech missing outside a gap | The checker's error in the two that were traced |
+| 4 | A frozen screen without a flag | CELL-5 |
+| 3 | A resume of an ended session | CELL-8 |
+
+The duplicates were packets that a failed controller had saved but not acknowledged. Their sender cannot know that, and not repeating them would lose speech, so the reader removes a packet whose payload an
+earlier ledger has within 300 ms. A query whose interval separates the two copies still gets both.
+
+The checker placed a missing packet by the least offset of any speaker. A remote speaker is recorded later by its link's delay, so a correct gap seemed to start late.
+
+**Scale**, on a machine shared with other work:
+
+| Run | Participants | With media | CPU | Memory | Violations | Resume, max | Copies |
+|---|---|---|---|---|---|---|---|
+| `global_peak.toml --scale 0.02 --media-share 0.02` | 20,914 | 12.7% | 1,084 s | 6.4 GB | 0 | 2.0 s | 1 |
+| `global_event.toml --scale 0.1`, with 1/20 of its members | 2,500 | All | 477 s | 2.8 GB | 0 | 1.4 s | 1 |
+
+The profile is flat: the largest entry, the event heap, has 5.7%. The full sizes were not run.
+
 ## Review of earlier changes to the checker
 
 | Rule | Finding | Now |
