@@ -31,6 +31,10 @@ class NodeConnector {
   // connection, and again when connecting has failed twice in a row.
   void SetRegions(const std::vector<WorkloadRegion>& regions);
   TimeDelta GetJoinTimeout(bool is_first_join) const;
+  // See `RegionSelector::HandleSession`.
+  void HandleSession(const SocketAddress& node, std::function<void(const SocketAddress&)> on_nearer_node) {
+    if (region_selector_) region_selector_->HandleSession(node, std::move(on_nearer_node));
+  }
   // A node has refused a first join for its load.
   void HandleRefusedJoin() {
     if (region_selector_) region_selector_->HandleRefusal();

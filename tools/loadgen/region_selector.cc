@@ -10,6 +10,8 @@ constexpr size_t kProbesPerRegion = 2;
 constexpr size_t kMaxProbesPerRegion = 4;
 constexpr TimeDelta kProbeTimeout = 2s;
 constexpr size_t kMaxRefusalCount = 2;
+// Up to twice as long, at random.
+constexpr TimeDelta kMinReturnProbeInterval = 1s;
 
 }  // namespace
 
@@ -36,20 +38,26 @@ void RegionSelector::CancelSelection() {
   timer_.Stop();
   probes_.clear();
   has_winner_ = false;
+  failed_probe_indexes_.clear();
 }
 
 void RegionSelector::StartProbe(size_t region_index) {
   const Nodes nodes = regions_[region_index];
-  const auto handle_open = [this, region_index] {
+  const SocketAddress& node = nodes[scheduler_.GenerateRandom() % nodes.size()];
+  const auto handle_open = [this, region_index, node] {
     if (std::exchange(has_winner_, true)) return;
     region_index_ = region_index;
+    winning_node_ = node;
     timer_.StartAfter({});
   };
   const auto handle_close = [this, region_index] {
+    failed_probe_indexes_.insert(region_index);
+    if (failed_probe_indexes_.count(region_index) >= kProbesPerRegion)
+      unavailable_indexes_.insert(region_index);
     if (!has_winner_ && probes_.size() < kMaxProbesPerRegion * regions_.size()) StartProbe(region_index);
   };
-  probes_.emplace_back(scheduler_, network_, link_, nodes[scheduler_.GenerateRandom() % nodes.size()],
-                       "/v1/signal", EmulatedWebSocket::ConnectCallbacks{handle_open, handle_close});
+  probes_.emplace_back(scheduler_, network_, link_, node, "/v1/signal",
+                       EmulatedWebSocket::ConnectCallbacks{handle_open, handle_close});
 }
 
 void RegionSelector::FinishSelection() {
@@ -63,6 +71,41 @@ void RegionSelector::HandleConnection(const SocketAddress& node) {
   const auto region =
       std::ranges::find_if(regions_, [&](Nodes nodes) { return std::ranges::count(nodes, node) > 0; });
   if (region != regions_.end()) region_index_ = region - regions_.begin();
+}
+
+void RegionSelector::HandleSession(const SocketAddress& node,
+                                   std::function<void(const SocketAddress&)> on_nearer_node) {
+  HandleConnection(node);
+  if (session_index_) unavailable_indexes_.insert(*session_index_);
+  session_index_ = region_index_;
+  unavailable_indexes_.erase(region_index_);
+  on_nearer_node_ = std::move(on_nearer_node);
+  if (!return_timer_.IsRunning()) ScheduleReturnProbe();
+}
+
+void RegionSelector::ScheduleReturnProbe() {
+  if (unavailable_indexes_.empty()) return return_probes_.clear();
+  return_timer_.StartAfter(kMinReturnProbeInterval +
+                           TimeDelta(scheduler_.GenerateRandom() % kMinReturnProbeInterval.count()));
+}
+
+void RegionSelector::ProbeUnavailableRegions() {
+  return_probes_.clear();
+  for (const size_t index : unavailable_indexes_) {
+    return_probes_.emplace_back(
+        scheduler_, network_, link_, regions_[index][scheduler_.GenerateRandom() % regions_[index].size()],
+        "/v1/signal", EmulatedWebSocket::ConnectCallbacks{[this, index] { CompareRegions(index); }, [] {}});
+  }
+  ScheduleReturnProbe();
+}
+
+void RegionSelector::CompareRegions(size_t returned_index) {
+  if (timer_.IsRunning()) return;
+  SelectRegion([this, returned_index] {
+    if (std::exchange(region_index_, *session_index_) != *session_index_)
+      return on_nearer_node_(winning_node_);
+    unavailable_indexes_.erase(returned_index);
+  });
 }
 
 void RegionSelector::HandleRefusal() { refusing_region_indexes_.insert(region_index_); }

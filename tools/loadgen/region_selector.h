@@ -26,6 +26,10 @@ class RegionSelector {
   void CancelSelection();
   // Selects the region of a node to which the client has connected.
   void HandleConnection(const SocketAddress& node);
+  // Call with a node of the client's session. While that is outside a region which was unavailable, that
+  // region is probed. Once it has answered and is the nearest, `on_nearer_node` gets one of its nodes, again
+  // and again.
+  void HandleSession(const SocketAddress& node, std::function<void(const SocketAddress&)> on_nearer_node);
   // After two refusals for load, a region is left out until all are.
   void HandleRefusal();
   Nodes GetNodes() const { return regions_[region_index_]; }
@@ -33,6 +37,9 @@ class RegionSelector {
  private:
   void StartProbe(size_t region_index);
   void FinishSelection();
+  void ProbeUnavailableRegions();
+  void CompareRegions(size_t returned_index);
+  void ScheduleReturnProbe();
 
   Scheduler& scheduler_;
   ClientNetwork& network_;
@@ -42,8 +49,16 @@ class RegionSelector {
   std::multiset<size_t> refusing_region_indexes_;
   std::list<EmulatedWebSocket> probes_;
   bool has_winner_ = false;
+  SocketAddress winning_node_;
+  std::multiset<size_t> failed_probe_indexes_;  // The regions of the refused probes of one selection.
   std::function<void()> callback_;
   Timer timer_;
+
+  std::optional<size_t> session_index_;
+  std::set<size_t> unavailable_indexes_;
+  std::list<EmulatedWebSocket> return_probes_;
+  std::function<void(const SocketAddress&)> on_nearer_node_;
+  Timer return_timer_{scheduler_, [this] { ProbeUnavailableRegions(); }};
 };
 
 }  // namespace ronde::tools

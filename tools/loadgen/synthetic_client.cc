@@ -28,7 +28,10 @@ SyntheticClient::SyntheticClient(const ClientEnvironment& environment, ClientInd
                [this] {
                  session_->SetStandby(standby_keeper_.IsReady() ? standby_keeper_.FindSession() : nullptr);
                },
-           .on_target_ready = [this] { session_->SendReady(); }}),
+           .on_target_ready =
+               [this] {
+                 std::exchange(is_returning_, false) ? return_timer_.StartAfter({}) : session_->SendReady();
+               }}),
       event_timer_(scheduler_, [this] { ApplyEvents(); }),
       keyframe_request_timer_(scheduler_,
                               [this] {
@@ -77,6 +80,7 @@ void SyntheticClient::Leave() {
   keyframe_request_timer_.Stop();
   retry_timer_.Stop();
   switch_timer_.Stop();
+  return_timer_.Stop();
   connector_.reset();
   standby_keeper_.Stop();
   if (room_call_) room_call_->Leave();
@@ -161,6 +165,9 @@ std::unique_ptr<ClientSession> SyntheticClient::CreateSession(std::unique_ptr<Em
                 resume_token_ = std::move(resume_token);
                 connector_->SetStandbys(standbys);
                 standby_keeper_.SetNodes(standbys);
+                if (!resume_token_.empty() && !standbys.empty())
+                  connector_->HandleSession(standbys.front(),
+                                            std::bind_front(&SyntheticClient::ReturnToRegion, this));
               },
           .on_failed =
               [this, generation = generation_](const SessionFailure& failure) {
@@ -186,7 +193,14 @@ void SyntheticClient::HandleJoined() {
   standby_keeper_.Start(is_resumed);
 }
 
+void SyntheticClient::ReturnToRegion(const SocketAddress& node) {
+  if (joining_session_ || has_session_failed_) return;
+  is_returning_ = true;
+  standby_keeper_.MoveTo(node);
+}
+
 void SyntheticClient::HandleOffer(const std::vector<SocketAddress>& targets) {
+  is_returning_ = false;
   if (!targets.empty()) standby_keeper_.MoveTo(targets.front());
 }
 

@@ -48,6 +48,8 @@ class SyntheticClient {
   void HandleJoined();
   std::unique_ptr<ClientSession> CreateSession(std::unique_ptr<EmulatedWebSocket> web_socket,
                                                bool is_standby);
+  // Moves to a node of a nearer region that is available again.
+  void ReturnToRegion(const SocketAddress& node);
   void HandleOffer(const std::vector<SocketAddress>& targets);
   void HandleStandbyPong();
   void SwitchToStandby();
@@ -72,6 +74,7 @@ class SyntheticClient {
   uint32_t generation_ = 0;
   uint32_t standby_generation_ = 0;  // Of the session of `standby_keeper_`.
   std::optional<VideoHandover> video_handover_;
+  bool is_returning_ = false;   // The standby's target is of `ReturnToRegion`.
   bool was_node_full_ = false;  // At the last failure.
   bool has_session_failed_ = false;
   StandbyKeeper standby_keeper_;
@@ -82,6 +85,7 @@ class SyntheticClient {
   Timer event_timer_;
   Timer keyframe_request_timer_;
   Timer retry_timer_;
+  Timer return_timer_{scheduler_, [this] { StartHandover(); }};
   Timer switch_timer_{scheduler_, [this] { SwitchToStandby(); }};
 };
 

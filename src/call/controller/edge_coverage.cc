@@ -1,5 +1,6 @@
 #include "call/controller/edge_coverage.h"
 
+#include "base/hash.h"
 #include "cluster/membership/rendezvous_hash.h"
 #include "pipeline/encoding/rendition_host.h"
 
@@ -14,6 +15,12 @@ constexpr TimeDelta kRecentDepartureAge = 600ms;
 constexpr TimeDelta kCoverageTimeout = 500ms;
 // If no edge reports to the new controller, its predecessor's composites run for at most this long.
 constexpr TimeDelta kOrphanedCompositeDuration = RenditionHost::kIdleTimeout + 2s;
+
+uint64_t ComputeViewHash(const Membership& membership) {
+  Bytes identities;
+  for (const NodeRecord& node : membership.GetSchedulableNodes()) AppendSerialized(identities, node.identity);
+  return ComputeHash(identities);
+}
 
 }  // namespace
 
@@ -37,8 +44,11 @@ EdgeCoverage::EdgeCoverage(const ControllerContext& context)
             // A node that has just started has not seen the latest revocations, which the others have.
             const Timestamp end_time =
                 std::max(lease_end_time_, revocation_time_ + kRemoteLeaseDuration + kRemoteTransitAllowance);
-            responder(context_.membership.GetViewVersion() >= request.view_version &&
-                      context_.scheduler.GetNow() >= end_time);
+            const Membership& membership = context_.membership;
+            const bool has_view =
+                membership.GetViewVersion() >= request.view_version ||
+                (membership.HasCurrentView() && ComputeViewHash(membership) == request.view_hash);
+            responder(has_view && context_.scheduler.GetNow() >= end_time);
           })) {}
 
 void EdgeCoverage::RecordChange(NodeId node_id) {
@@ -77,7 +87,7 @@ bool EdgeCoverage::AreCallsMoving() const {
 }
 
 template <typename Request>
-void EdgeCoverage::RequestCoverage(Coverage& coverage) {
+void EdgeCoverage::RequestCoverage(const Request& request, Coverage& coverage) {
   if (coverage.pending_response_count > 0) return;
   const std::vector<NodeRecord>& nodes = context_.membership.GetLiveNodes();
   coverage.pending_response_count = nodes.size();
@@ -89,22 +99,24 @@ void EdgeCoverage::RequestCoverage(Coverage& coverage) {
     if (--coverage.pending_response_count == 0 && coverage.is_round_confirmed) coverage.time = time;
   };
   for (const NodeRecord& node : nodes) {
-    context_.messenger.Call(node.identity.id, Request{context_.membership.GetViewVersion()}, kCoverageTimeout,
-                            guard_.Bind(handle_response));
+    context_.messenger.Call(node.identity.id, request, kCoverageTimeout, guard_.Bind(handle_response));
   }
 }
 
 bool EdgeCoverage::MayHaveUnknownLeases(const CallId& call_id) {
   if (context_.membership.GetRemoteNodes() == nullptr || !MayHaveMovedSince(call_id, lease_coverage_.time))
     return false;
-  RequestCoverage<LeaseCoverageRequest>(lease_coverage_);
+  RequestCoverage(
+      LeaseCoverageRequest{context_.membership.GetViewVersion(), ComputeViewHash(context_.membership)},
+      lease_coverage_);
   return true;
 }
 
 SettingsOutcome EdgeCoverage::CompleteOutcome(const CallId& call_id, SettingsOutcome outcome,
                                               const CallState* state) {
   // Without a majority of the monitors, an edge that is cut off neither reports nor is revoked.
-  if (MayHaveMovedSince(call_id, edge_coverage_.time)) RequestCoverage<EdgeCoverageRequest>(edge_coverage_);
+  if (MayHaveMovedSince(call_id, edge_coverage_.time))
+    RequestCoverage(EdgeCoverageRequest{context_.membership.GetViewVersion()}, edge_coverage_);
   const size_t remote_count =
       std::erase_if(outcome.unreachable_nodes, std::bind_front(&Membership::IsRemote, &context_.membership));
   outcome.has_remote_leases = MayHaveUnknownLeases(call_id) || remote_count > 0;

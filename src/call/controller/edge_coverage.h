@@ -42,9 +42,9 @@ class EdgeCoverage {
   // Whether a node that has departed since `min_time` was the controller of `call_id`.
   bool HasControllerDeparted(const CallId& call_id, Timestamp min_time) const;
   bool MayHaveMovedSince(const CallId& call_id, Timestamp min_time) const;
-  // Advances `coverage.time` if every live node answers `Request` with true. One round runs at a time.
+  // Advances `coverage.time` if every live node answers `request` with true. One round runs at a time.
   template <typename Request>
-  void RequestCoverage(Coverage& coverage);
+  void RequestCoverage(const Request& request, Coverage& coverage);
   // Whether an earlier controller of `call_id` may have granted a lease that is still running.
   bool MayHaveUnknownLeases(const CallId& call_id);
 

@@ -68,6 +68,9 @@ ControllerLink::ControllerLink(CallId call_id, Scheduler& scheduler, Messenger& 
 
 void ControllerLink::ScheduleReport() {
   has_changes_ = true;
+  // The first participants are told in time, although their report waits for an unanswered one.
+  if (is_in_flight_ && !lease_end_time_ && membership_.IsRemote(controller_.id))
+    lease_timer_.StartAt(lease_end_time_.emplace(scheduler_.GetNow() + kRemoteLeaseDuration));
   if (!is_in_flight_) report_timer_.StartNoLaterThan(earliest_report_time_);
 }
 

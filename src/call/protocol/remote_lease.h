@@ -33,15 +33,17 @@ struct RemoteSettingsUpdate {
   RONDE_SERIALIZE(call_id, settings)
 };
 
-// To each node of the cell. The response is true if the receiver has `view_version`, and no lease is running
-// that it granted for a call that it no longer controls.
+// To each node of the cell. The response is true if the receiver has the sender's view or a later one, and no
+// lease is running that it granted for a call that it no longer controls.
 struct LeaseCoverageRequest {
   static constexpr MessageType kType{"call.lease_coverage", Lane::kControl};
   using Response = bool;
 
   ViewVersion view_version{};
+  // Of the schedulable nodes. A restarted watch gives a view a higher version than the others will ever have.
+  uint64_t view_hash = 0;
 
-  RONDE_SERIALIZE(view_version)
+  RONDE_SERIALIZE(view_version, view_hash)
 };
 
 }  // namespace ronde

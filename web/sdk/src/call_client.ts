@@ -117,6 +117,8 @@ export class CallClient {
   private url: string;
   /** Set once a node has named several regions. */
   private regions: RegionSelector | undefined;
+  /** The standby's target is in a nearer region, and not from a node's offer. */
+  private isReturning = false;
   private readonly transportFallback = new TransportFallback();
   private session: Session | undefined;
   private resumeInfo: ResumeInfo = { resume_token: "", standbys: [] };
@@ -153,7 +155,10 @@ export class CallClient {
       connect: (url, isCancelled) => this.connectStandby(url, isCancelled),
       startMedia: (media, joined) => this.startMedia(media, joined),
       onReadinessChanged: () => this.updateSwitchTrigger(),
-      onTargetReady: () => this.session?.signalling.send({ type: "ready" }),
+      onTargetReady: () => {
+        if (!this.isReturning) this.session?.signalling.send({ type: "ready" });
+        else if (this.session && !this.isReconnecting) this.startHandover(this.session);
+      },
       onPong: () => {
         if (this.isAwaitingStandby && !this.hasSilenceEnded()) this.switchToStandby();
         else this.session?.switchTrigger?.recordStandbyPong();
@@ -177,6 +182,7 @@ export class CallClient {
     this.admission?.reject(createCancellationError());
     this.session?.signalling.send({ type: "leave" });
     this.standby.stop();
+    this.regions?.stop();
     this.closeSession();
     this.requests.close();
   }
@@ -242,7 +248,14 @@ export class CallClient {
       if (!(error instanceof RegionChoice)) throw error;
       const regions = error.regions.map((urls) => urls.filter((url) => this.isUrlAllowed(url)));
       if (regions.flat().length === 0) return this.connectFirst(token, false);
-      this.regions = new RegionSelector(regions.filter((urls) => urls.length > 0));
+      this.regions = new RegionSelector(
+        regions.filter((urls) => urls.length > 0),
+        (url) => {
+          if (this.isReconnecting || this.handover) return;
+          this.isReturning = true;
+          this.standby.moveTo(url);
+        },
+      );
     }
     return this.regions.joinNearestRegion((url) => {
       this.url = url;
@@ -349,6 +362,7 @@ export class CallClient {
     this.isReconnecting = this.isAwaitingStandby = false;
     this.silenceTime = undefined;
     this.backoff.recordJoin();
+    this.regions?.handleSession(signalling.url);
     // A node answers a switch with `resume_token`.
     if (!wasStandby) this.setResumeInfo(joined);
     this.standby.start(isResumed);
@@ -542,6 +556,7 @@ export class CallClient {
       case "reconnect":
         if (!message.handover_url || !this.isUrlAllowed(message.handover_url)) return this.reconnect();
         // After a failure, the client stays where it is, and the node repeats its offer.
+        this.isReturning = false;
         return this.standby.moveTo(message.handover_url);
       case "error":
         if (message.reason) return this.fail(new RondeError(message.code, message.message, message.reason));

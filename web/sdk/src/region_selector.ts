@@ -2,14 +2,21 @@ import { RondeError } from "./error.js";
 import { SignallingConnection } from "./signalling_connection.js";
 
 const PROBE_TIMEOUT_MS = 2000;
+// Up to twice as long, at random.
+const MIN_RETURN_PROBE_INTERVAL_MS = 1000;
 
 /**
  * Returns the first of the signalling URLs to complete a WebSocket handshake. That takes at least two round
  * trips, so a difference in distance counts several times.
  */
-export async function selectFastestUrl(urls: string[]): Promise<string> {
+export async function selectFastestUrl(urls: string[], onFailure?: (url: string) => void): Promise<string> {
   const probes = urls.map(async (url) => {
-    (await SignallingConnection.connect([url], PROBE_TIMEOUT_MS)).close();
+    try {
+      (await SignallingConnection.connect([url], PROBE_TIMEOUT_MS)).close();
+    } catch (error) {
+      onFailure?.(url);
+      throw error;
+    }
     return url;
   });
   return Promise.any(probes).catch(() => {
@@ -19,13 +26,40 @@ export async function selectFastestUrl(urls: string[]): Promise<string> {
 
 /** Chooses the nearest region of a deployment that has not refused this client. */
 export class RegionSelector {
-  /** `regions` has the signalling URLs of each region. */
-  constructor(private readonly regions: string[][]) {}
+  /** Of the client's session. */
+  private region: string[] | undefined;
+  /** Those that have not answered. They are probed until they do. */
+  private readonly unavailableRegions = new Set<string[]>();
+  private returnTimer: number | undefined;
+  private isStopped = false;
+
+  /**
+   * `regions` has the signalling URLs of each region. `onNearerUrl` is called repeatedly while a nearer region than
+   * that of the session is available again.
+   */
+  constructor(
+    private readonly regions: string[][],
+    private readonly onNearerUrl: (url: string) => void,
+  ) {}
+
+  /** Call for each session. A node's URL that no region lists is of the previous session's region. */
+  handleSession(url: string): void {
+    const region = this.findRegion(url) ?? this.region;
+    if (this.region && this.region !== region) this.unavailableRegions.add(this.region);
+    this.region = region;
+    this.scheduleReturnProbe();
+  }
+
+  stop(): void {
+    this.isStopped = true;
+    clearTimeout(this.returnTimer);
+  }
 
   /** Tries `join` in the regions in order of distance, until one does not refuse it for lack of capacity. */
   async joinNearestRegion<Result>(join: (url: string) => Promise<Result>): Promise<Result> {
     for (let regions = this.regions; ;) {
-      const url = await selectFastestUrl(regions.flat());
+      const url = await this.selectUrl(regions);
+      this.region = this.findRegion(url);
       try {
         return await join(url);
       } catch (error) {
@@ -39,6 +73,39 @@ export class RegionSelector {
 
   /** Returns nothing if no region answers. */
   findNearestUrl(): Promise<string | undefined> {
-    return selectFastestUrl(this.regions.flat()).catch(() => undefined);
+    return this.selectUrl(this.regions).catch(() => undefined);
+  }
+
+  private findRegion(url: string): string[] | undefined {
+    return this.regions.find((urls) => urls.some((other) => new URL(other).href === new URL(url).href));
+  }
+
+  private selectUrl(regions: string[][]): Promise<string> {
+    const failedUrls = new Set<string>();
+    return selectFastestUrl(regions.flat(), (url) => {
+      const region = this.findRegion(url)!;
+      failedUrls.add(url);
+      if (!region.every((other) => failedUrls.has(other))) return;
+      this.unavailableRegions.add(region);
+      this.scheduleReturnProbe();
+    });
+  }
+
+  private scheduleReturnProbe(): void {
+    if (this.isStopped || this.returnTimer !== undefined || this.unavailableRegions.size === 0) return;
+    const delayMs = MIN_RETURN_PROBE_INTERVAL_MS * (1 + Math.random());
+    this.returnTimer = setTimeout(() => void this.probeUnavailableRegions(), delayMs);
+  }
+
+  private async probeUnavailableRegions(): Promise<void> {
+    if (this.region) this.unavailableRegions.delete(this.region);
+    const returnedUrl = await selectFastestUrl([...this.unavailableRegions].flat()).catch(() => undefined);
+    const nearestUrl = returnedUrl && (await this.findNearestUrl());
+    if (nearestUrl && !this.isStopped) {
+      if (this.findRegion(nearestUrl) !== this.region) this.onNearerUrl(nearestUrl);
+      else this.unavailableRegions.delete(this.findRegion(returnedUrl)!);
+    }
+    this.returnTimer = undefined;
+    this.scheduleReturnProbe();
   }
 }
