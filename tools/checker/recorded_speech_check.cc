@@ -107,10 +107,10 @@ class SpeechInspector {
 
   // A speaker in another region is recorded later than those of the home, by its link's delay.
   TimeDelta GetSpeechOffset(ParticipantId participant_id, uint32_t packet_number) const {
-    auto previous = recorded_packets_.lower_bound({participant_id, packet_number});
-    if (call_.plan.workload.cluster.regions.size() > 1 && previous != recorded_packets_.begin() &&
-        (--previous)->first.first == participant_id)
-      return previous->second;
+    const auto next = recorded_packets_.lower_bound({participant_id, packet_number});
+    if (call_.plan.workload.cluster.regions.size() > 1 && next != recorded_packets_.begin() &&
+        std::prev(next)->first.first == participant_id)
+      return std::prev(next)->second;
     // Without a recorded packet, only the start relates the two clocks.
     return speech_offset_.value_or(recording_.speech->start - start_time_);
   }
