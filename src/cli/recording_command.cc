@@ -92,6 +92,11 @@ Result<int> ListRecordings(const RecordingOptions& options) {
   const json::array& recordings = listing->at("recordings").as_array();
   PrintResponse(options, recordings, FormatRecordingTable(recordings));
   if (listing->at("is_complete") == true) return 0;
+  if (const json::value* cells = listing->as_object().if_contains("unreachable_cells");
+      cells != nullptr && !cells->as_array().empty()) {
+    return Error{ErrorCode::kUnavailable,
+                 fmt::format("the list is incomplete: no answer from cells={}", json::serialize(*cells))};
+  }
   return Error{ErrorCode::kDataCorrupted,
                "the list is incomplete: the node cannot decode a record (see recording_record_unreadable in "
                "the logs)"};

@@ -159,7 +159,7 @@ TEST_F(CellHomesTest, KnownIssueACallKeepsOneHomeAfterTheDirectoryIsRestored) {
   api_node_index_ = 0;
   SendRequest(
       {"POST", "/v1/calls", "Bearer " + cluster_.GetEndpoints().keys.api_key, R"({"call_id": "call"})"});
-  ExpectKnownIssue("CELL-4", ListHomes("call").size() == 1);
+  ExpectKnownIssue("CELL-9", ListHomes("call").size() == 1);
 }
 
 class ConcurrentClaimsTest : public CellHomesTest, public testing::WithParamInterface<int> {
