@@ -50,3 +50,11 @@ The node that directs a client announces the home to the selected node instead, 
 
 A remote edge cannot write a track ledger itself: each append would take a round trip, and it needs the home's etcd. It sends packets to the controller instead.
 **Wrong guess:** that the controller's receipt is enough. A controller that fails before its ledger is committed leaves no marker, so the edge keeps its packets until then.
+
+## Found by random faults
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| Every change of a call answered 503 (3 of 400 seeds) | The coverage round required each node to have the controller's view version. A restarted watch reports etcd's latest revision, which no other node reaches until the membership changes. The round for local edges has a fallback, so this never showed. | A current view with the same schedulable nodes counts too. The model has no versions, and does not cover this rule. |
+| A client was told of a partition after 4.5 s | Its first report waited 2 s behind an unanswered empty one. | The time counts from the change, not from the report. |
+| Clients stayed in a distant region after their own had returned | Nothing moved them back. | They probe the region that was unavailable, and return by a handover. |
