@@ -40,18 +40,6 @@ void LinkTimeline::AddRouteFault(ClientIndex client_index, RunTime start, RunTim
     impairments_[client_index].push_back({side, start, end, std::nullopt, delivered_share});
 }
 
-void LinkTimeline::AddLossyRoute(ClientIndex client_index, RunTime start, RunTime end,
-                                 double delivered_share) {
-  for (const LinkSide side : {LinkSide::kUplink, LinkSide::kDownlink})
-    impairments_[client_index].push_back(
-        {side, start, end, std::nullopt, delivered_share, /*is_lossy_route=*/true});
-}
-
-bool LinkTimeline::HasLossyRoute(ClientIndex client_index, RunTime time) const {
-  return std::ranges::any_of(FindImpairments(client_index, LinkSide::kUplink, time, time),
-                             &Impairment::is_lossy_route);
-}
-
 std::vector<LinkTimeline::Impairment> LinkTimeline::FindImpairments(ClientIndex client_index, LinkSide side,
                                                                     RunTime start, RunTime end) const {
   std::vector<Impairment> matches;

@@ -18,10 +18,6 @@ class LinkTimeline {
   // link.
   void AddRouteFault(ClientIndex client_index, RunTime start, RunTime end, double delivered_share);
 
-  // Adds a connection to another region's node, over a link that loses packets.
-  void AddLossyRoute(ClientIndex client_index, RunTime start, RunTime end, double delivered_share);
-  bool HasLossyRoute(ClientIndex client_index, RunTime time) const;
-
   // Returns true if an event limits, impairs or drops the link at some time of the interval.
   bool IsImpaired(ClientIndex client_index, LinkSide side, RunTime start, RunTime end) const;
   // Returns true if one event drops the link for the whole interval.
@@ -36,7 +32,6 @@ class LinkTimeline {
     RunTime end{};
     std::optional<DataRate> rate;
     double delivered_share = 1;
-    bool is_lossy_route = false;
   };
 
   std::vector<Impairment> FindImpairments(ClientIndex client_index, LinkSide side, RunTime start,

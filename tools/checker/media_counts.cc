@@ -44,9 +44,7 @@ void MeasureAudio(const ViewerRecord& viewer, RunFindings& findings) {
          packet != sent.end() && packet->capture_time < end; ++packet) {
       const bool was_received = std::ranges::binary_search(received, packet->packet_number);
       packets.AddCase(was_received);
-      if (packet->capture_time >= call.plan.workload.recovery_deadline.value_or(RunTime::max()) &&
-          !call.links.HasLossyRoute(viewer.client_index, packet->capture_time) &&
-          !call.links.HasLossyRoute(turn.client_index, packet->capture_time)) {
+      if (packet->capture_time >= call.plan.workload.recovery_deadline.value_or(RunTime::max())) {
         findings.liveness.CheckFact(was_received, packet->capture_time, [&] {
           return fmt::format("{}: missed a speech packet of client={}",
                              call.DescribeViewer(viewer.client_index, packet->capture_time),

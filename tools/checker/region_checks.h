@@ -10,7 +10,7 @@
 namespace ronde::tools {
 
 // Marks the links of the call's clients that a partition cuts from its home, or whose route is unusable.
-void AddRouteFaults(const RunHistory& history, const PlannedCall& call, const ClusterTimeline& cluster,
+void AddRouteFaults(const RunPlan& plan, const PlannedCall& call, const ClusterTimeline& cluster,
                     LinkTimeline& links);
 
 // `partition` and `isolation`. Also measures partition_resume_ms.

@@ -125,7 +125,6 @@ class RegionFaultInspector {
     };
     return HasClientEvent(viewer_.client_index, start, end) ||
            (!source.IsComposite() && HasClientEvent(source.client_index, start, end)) ||
-           call_.links.HasLossyRoute(viewer_.client_index, end) ||
            std::ranges::any_of(viewer_.FindSlots(source, start, end), is_denied) ||
            std::any_of(FindCallState(call_.states, start), call_.states.end(), is_moderated);
   }
@@ -261,20 +260,8 @@ class RegionFaultInspector {
 
 }  // namespace
 
-void AddRouteFaults(const RunHistory& history, const PlannedCall& call, const ClusterTimeline& cluster,
+void AddRouteFaults(const RunPlan& plan, const PlannedCall& call, const ClusterTimeline& cluster,
                     LinkTimeline& links) {
-  const RunPlan& plan = history.plan;
-  for (const ClientIndex index : call.client_indexes) {
-    for (const ConnectionRecord& connection : history.clients[index].connections) {
-      const RegionLink& link = cluster.GetLayout().GetLink(
-          plan.clients[index].region_index, cluster.GetLayout().GetRegionOfNode(connection.node_id));
-      // Without a fault, a client has no reason to be there.
-      if (connection.joined_time && link.loss_percent > 0 &&
-          cluster.GetDeployment().HasFault(RunTime{}, *connection.joined_time))
-        links.AddLossyRoute(index, *connection.joined_time, connection.end_time.value_or(kNeverTime),
-                            1 - link.loss_percent / 100);
-    }
-  }
   for (const NodeEventRecord& event : cluster.GetEvents()) {
     const WorkloadEvent& definition = cluster.GetDefinition(event);
     const bool is_partition = definition.action == EventAction::kPartitionRegion;

@@ -100,7 +100,7 @@ RunAnalysis AnalyzeRun(const RunHistory& history) {
                                         : call.sampled_part ? *call.sampled_part
                                                             : plan.calls[call.call_index];
       const ClusterTimeline call_cluster(cluster, scopes.CreateScope(planned_call));
-      AddRouteFaults(history, planned_call, call_cluster, links);
+      AddRouteFaults(plan, planned_call, call_cluster, links);
       const CallRecord record(history, links, call_cluster, planned_call);
       AnalyzeCall(record, recordings[call.call_index], findings);
       CountRegionCopies(record, findings);

@@ -138,16 +138,6 @@ class SubscriptionInspector {
 
   void CheckLiveness(std::string_view cause, RunTime time) {
     if (time < viewer_.call.plan.workload.recovery_deadline.value_or(RunTime::max())) return;
-    const auto has_lossy_route = [&](ClientIndex index) {
-      return viewer_.call.links.HasLossyRoute(index, time);
-    };
-    const bool has_nack = viewer_.call.plan.GetGroup(viewer_.call.call).has_room_nack;
-    const bool can_lose_frames =
-        has_lossy_route(viewer_.client_index) ||
-        (source_ && !source_->IsComposite() && has_lossy_route(source_->client_index));
-    if (can_lose_frames &&
-        (!has_nack || cause == "freeze" || cause == "low_frame_rate" || cause == "low_resolution"))
-      return;
     // A waiting request is served within 2 s once a slot is free.
     const RunTime start = time - kStartupAllowance;
     const bool is_excused =
