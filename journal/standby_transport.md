@@ -45,6 +45,30 @@ CPU time of a node per connection, from `perf` on three real nodes without TLS, 
 - The new edge tells the call's other edges where a sender now is (`SwitchedSenders`). The notice can only move a source that the controller's state lists, so a mute holds.
 - A sender starts with its smallest layer. A busy node offers the others over 2 s.
 
+## Results on real processes
+
+`ronde bench --kill-watchdogs` at b014b904 on 32 AMD EPYC cores, with `client_standby` off and on in turn, three runs each. `peak_mix_failover` has 1,187 participants, a kill and a pause.
+No run had a false failover or more than two keyframe requests per sender and second.
+
+| Resume p99, ms | Without a standby | With one | Goal |
+|---|---|---|---|
+| Browser to browser | 1,137, 1,243, 1,138 | 453, 460, 489 | 500 |
+| Browser to phone | 1,417, 1,455, 1,393 | 552, 417, 550 | 800 |
+| Phone to phone, of 4 to 24 samples | 1,582, 1,674, 1,581 | 775, 714, 714 | 800 |
+| Phone to browser | 1,471, 1,564, 1,445 | **1,220, 1,146, 1,210** | 500 |
+| Screen to browser | 1,523, 3,314, 1,514 | **1,455, 1,453, 1,434** | 500 |
+| Room to browser | 1,154, 1,248, 1,092 | **1,050, 1,064, 1,050** | 500 |
+| All that browsers view | 1,436, 1,565, 1,436 | **1,220, 1,273, 1,269** | 500 |
+| Median of all | 929, 918, 875 | 240, 239, 242 | |
+| Violations | 0, 3, 0 | 0, 0, 0 | |
+| Participants per core | 80.4, 80.0, 81.5 | 79.2, 80.4, 80.6 | |
+| The same without the encoders | 276, 272, 290 | 262, 276, 277 | |
+
+The ranges of the cost overlap: the means differ by 0.7%, and by 2.9% without the encoders. They include the handshakes of new standbys.
+
+`full_zone_loss`, with standbys only, admitted 1,206 to 1,266 participants, and had a resume p99 of 1,261, **1,557** and 649 ms, without a violation. Only **78 to 86%** of the
+admitted seconds after the fault were served, because the survivors shed video. The simulation had 224 ms and no shedding, so it does not predict this case.
+
 ## Three designs in real browsers
 
 Two browsers with 360p simulcast on one of two nodes, which is paused. Longest interval between pictures, of three runs with two viewers each. The kernel had no `netem`,
