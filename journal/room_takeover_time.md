@@ -26,6 +26,7 @@ So the floor of a room that moves is about 720 ms at the worst phase. A shorter 
 |---|---|---|
 | None | 1,169 | 1,262 |
 | A standby observes its ports in advance | 737 | 955, 986, 1,043 |
+| A dialog key, and clients with standby connections | 717 | |
 
 **Ports.** A standby listens on the ports for the rooms that one zone's loss would give it. Committing them in advance too would have let each crash quarantine half as many ports again,
 so it commits them in one transaction beside its claims. Latching only to the SSRC that the predecessor knew needs no observation, but was not built: a room may change its SSRC after a re-INVITE.

@@ -34,6 +34,8 @@ Two seeds of that workload, with 546 of 1,920 clients admitted. The figures are 
 With survivors at 92% and 5 points of imbalance per node, one survivor reached 96% and shed 2 to 3% of the seconds again, so these runs have 90% and 4 points.
 Even standbys gained little in these two seeds; a hash gives one of two survivors 4 more of 32 calls on average.
 
+With the final limits and clients that keep a standby connection, three seeds admitted 528 to 554 clients. Their resume p99 was 206 to 321 ms, nothing was shed, and all admitted seconds from 3 s after the fault were served.
+
 ## Reservations
 
 With the lower limit and measured costs, `PlannedClusterTest` had 39 clients refused at a true load of 40%: each call of four held room for six during 8 s. Those reservations had also
@@ -49,13 +51,20 @@ hidden a margin, since a cluster under a burst of calls stopped well below its l
 
 **Failed attempt: a full survivor hands calls to another.** On 12 slow nodes the mean served share of four seeds was 0.983 with it and 0.999 without, since a handover adds keyframes
 to two nodes that are nearly full. That version also counted standby connections as clients, and was not measured again without that error. The error had made two survivors hand
-four of six calls to a node that returned; a node now moves only calls that reduce the imbalance.
+four of six calls to a node that returned; a node now moves only calls that reduce the imbalance. It also waits while a quarter of its capacity is being handed over:
+without that, 7 of 16 seeds of `SurvivorsShedUntilNodeReturns` still shed 5 s after the return, and with it none. One of them has a resume of 3.5 s, in a cluster without a reserve.
+
+**A regression.** Counting a resume as any other client was wrong for links, which drop the keyframes that full cores only delay. With six large calls on links of 26 Mbit/s, 2 of 32 seeds
+resumed after 3 s, and none had before. A resume now counts 1.5 times on the link, at no less than the assumed rate; the longest resume of those seeds is 429 ms.
 
 ## Encoders
 
 The reserve left out the encoders, which share the cores: a zone's loss adds half to the packet path, and takes that time from running renditions ([TIME-11](time_11_unreported_frame_rate.md)).
 A node now refuses clients once the encoders' share of its cores plus the packet path's after the loss exceeds 96%, and counts resumed clients before their media when it admits a rendition.
 The simulator gives encoders their own cores, so only a unit test shows this.
+
+A real cluster at 48% of its cores shed viewers for 8 s after a zone's loss. That matches the slow return of video after skipped pictures, although the run was not traced.
+If the skips span under 3 s, video now returns in 2 s.
 
 ## Real processes
 
@@ -73,4 +82,4 @@ Sixteen cores of an AMD EPYC virtual machine per run, one run per row, before cl
 **A wrong guess.** The load is concave in `overload_signals.md`, so I expected real survivors to stay well below 90%. They were at 77 to 98%: the load rose in proportion to the clients.
 
 **The reserve does not shorten the resumes.** In every traced run the survivors' input waited for up to 180 to 390 ms during 1 to 2 s, whatever the limit, and all video was shed. About 160 resumes
-with their handshakes share one core with the packets. Shedding ahead of them did not help, so a resume now counts as any other client.
+with their handshakes share one core with the packets. Shedding ahead of them did not help, so on the cores a resume now counts as any other client.

@@ -17,21 +17,6 @@ double MeasureFigure(const std::string& workload, std::string_view pointer) {
   return boost::json::value(CreateRunReport(history).figures).at_pointer(pointer).to_number<double>();
 }
 
-// Each call takes a third of a link, so two survivors cannot always share them evenly.
-TEST(KnownIssueFigureTest, LargeCallsStayServedWhileANodeIsDown) {
-  const std::string workload = R"(
-    duration_s = 22
-    warmup_s = 18
-    cluster = { nodes = 3, node_cores = 1, node_link_mbps = 26 }
-    calls = [{ count = 6, size = 6, senders = { browser = 3 }, start_s = [0, 9], join_spread_s = 0.5 }]
-    events = [{ at_s = 14, action = "kill_node", target = "most_participants" }])";
-  bool is_promise_kept = true;
-  for (int seed = 1; seed <= 32 && is_promise_kept; ++seed)
-    is_promise_kept =
-        MeasureFigure(fmt::format("seed = {}{}", seed, workload), "/admitted_served_share") >= 0.999;
-  ExpectKnownIssue("DOC-1", is_promise_kept);
-}
-
 // About one history in 16 shows it.
 TEST(KnownIssueFigureTest, VideoResumesWithin3SecondsAtTheAdmissionLimit) {
   const std::string workload = R"(

@@ -3,6 +3,7 @@
 
 #include <boost/json/value.hpp>
 
+#include "testing/known_issue.h"
 #include "tools/checker/placement_figures.h"
 #include "tools/checker/run_report.h"
 #include "tools/simulator/simulation_run.h"
@@ -107,6 +108,18 @@ TEST_F(OverloadTest, FullCoresServeTheAdmittedAgainAfterAZoneIsLost) {
   ASSERT_GT(GetFigure("/admission/clients_refused"), 0);
   EXPECT_LT(GetFigure("/resume_ms/p99"), 1500);
   EXPECT_GE(GetFigure("/admitted_served_share"), 0.999) << report_.summary;
+}
+
+// Each call takes a third of a link, so two survivors cannot always share them evenly.
+TEST_F(OverloadTest, AdmittedViewersStayServedWhileANodeIsDown) {
+  AddCalls("meetings", 6, 0, 9, 6);
+  AddEvent("at_s = 14\naction = 'kill_node'\ntarget = 'most_participants'");
+  bool is_promise_kept = true;
+  for (; seed_ <= 16 && is_promise_kept; ++seed_) {
+    Simulate(22, 18, "node_link_mbps = 26");
+    is_promise_kept = GetFigure("/admitted_served_share") >= 0.999;
+  }
+  ExpectKnownIssue("DOC-1", is_promise_kept);
 }
 
 // A node that answers again while its clients resume keeps some of them, in some histories.

@@ -19,6 +19,7 @@ constexpr size_t kMaxMovedCallSize = 32;
 // Each handover costs its target a handshake and keyframes.
 constexpr int kMaxGatheredCallsPerInterval = 4;
 constexpr double kMaxRelievedLoadPerInterval = 0.07;
+constexpr double kMaxLeavingLoad = 0.25;
 // A burst of handovers would renew the congestion.
 constexpr double kMaxRelievedLoadAfterCongestion = 0.01;
 // A call gathers only on a node below this load.
@@ -144,7 +145,11 @@ void CallMigrator::GatherCall(const CallId& call_id, const LocalCall& call) {
 void CallMigrator::RelieveNode(const std::map<CallId, LocalCall>& calls) {
   const double load = overload_.GetNodeLoad();
   double excess = load - overload_.GetClusterCapacity().mean_load;
-  for (const auto& [end_time, leaving_load] : leaving_loads_) excess -= leaving_load;
+  double total_leaving_load = 0;
+  for (const auto& [end_time, leaving_load] : leaving_loads_) total_leaving_load += leaving_load;
+  // The keyframes of that many handovers distort the loads that are measured meanwhile.
+  if (total_leaving_load >= kMaxLeavingLoad) return;
+  excess -= total_leaving_load;
   const bool was_congested = overload_.GetLoads().network > 0;
   excess = std::min(excess, was_congested ? kMaxRelievedLoadAfterCongestion : kMaxRelievedLoadPerInterval);
   const NodeRecord* target = SelectReturnedNode();

@@ -72,6 +72,8 @@ constexpr double kMaxRefusalLoad = 0.03;
 constexpr int kRetryPeriodPerBacklog = 4;
 // Of the load that resumed clients are about to add, per sample, as the measurements take over.
 constexpr double kSurgeDecay = 0.85;
+// A resume starts with keyframes. Full cores only delay them, but a full link drops them.
+constexpr double kLinkSurgeFactor = 1.5;
 // Batches grow with the load, so full cores that keep their input waiting for less still serve everyone.
 constexpr TimeDelta kMaxHarmlessQueueDelay = 5ms;
 constexpr double kMaxHarmlessLoad = LoadShedder::kTargetLoad - 0.01;
@@ -341,7 +343,9 @@ void OverloadControl::TakeSample() {
   if (!config_.is_enabled) return;
 
   const bool was_shedding = shedder_.GetDepth() > 0;
-  const double surge = surge_weight_ * std::max(packet_path_.GetCost(0), GetLinkShare(link_.GetCost(0)));
+  const double surge =
+      surge_weight_ *
+      std::max(packet_path_.GetCost(0), kLinkSurgeFactor * GetLinkShare(link_.GetCost(kMinBitRateCost)));
   surge_weight_ *= kSurgeDecay;
   const double shared_core_load =
       shedder_.GetDepth() < kMaxSharedCoreDepth ? shared_cores_.GetSheddingLoad() : 0;
