@@ -103,11 +103,21 @@ TEST_F(CellApiTest, ReportsAnUnreachableCellAndNeverItsDataAsAbsent) {
   RequestFrom(kAsiaNode, "GET", path, "", 404);
 }
 
+TEST_F(CellApiTest, DoesNotWaitForACellThatFailsJustAfterAnAnswer) {
+  RequestFrom(0, "GET", "/v1/calls");
+  cluster_.KillCell(2);
+  const Timestamp start_time = client_host_.GetNow();
+  EXPECT_EQ(RequestFrom(0, "GET", "/v1/calls").at("unreachable_cells"), json::array{"us-0"});
+  EXPECT_LT(client_host_.GetNow() - start_time, 3s);
+}
+
 TEST_F(CellApiTest, SharesShortPins) {
   const std::string pin = IssuePin(kUsNode);
   cluster_.KillCell(2);
   ExpectPinStatus(0, pin, 200);
   RequestFrom(kAsiaNode, "DELETE", "/v1/sip/pins/" + pin);
+  RequestFrom(0, "POST", "/v1/cells/us-0/drain");
+  EXPECT_EQ(RequestFrom(0, "POST", "/v1/cells/us-0/activate").at("state"), "active");
   ExpectPinStatus(0, pin, 404);
 }
 

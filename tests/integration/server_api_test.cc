@@ -108,7 +108,7 @@ TEST_F(ServerApiTest, DocumentDescribesEveryRouteAndResponse) {
   bob.SendAudioPacket();
   world_.RunFor(3s);
   for (const std::string& target : std::vector<std::string>{
-           "/readyz", "/v1/node", "/v1/nodes", "/v1/cluster", "/v1/calls", "/v1/calls/call",
+           "/readyz", "/v1/cells", "/v1/node", "/v1/nodes", "/v1/cluster", "/v1/calls", "/v1/calls/call",
            "/v1/calls/call/participants", "/v1/calls/call/explain", "/v1/recordings", recording})
     RequestJson("GET", target);
   for (const char* action : {"placement", "layout", "participants/a/mute", "participants/a/remove",
@@ -150,6 +150,8 @@ TEST_F(ServerApiTest, DocumentDescribesEveryRouteAndResponse) {
   // The suite `network` has sessions of these with real clients.
   for (const char* route : {"POST /v1/whep", "DELETE /v1/whep/{id}", "DELETE /v1/whip/{id}"})
     routes.erase(route);
+  // CellApiTest checks these in a deployment.
+  std::erase_if(routes, [](const std::string& route) { return route.starts_with("POST /v1/cells/"); });
   EXPECT_EQ(checker_.GetSuccessfulOperations(), routes);
 }
 

@@ -47,6 +47,8 @@ struct ContactProbe {
 // Outlasts the routes' own timeouts.
 constexpr TimeDelta kServiceTime = 15s;
 constexpr TimeDelta kProbeServiceTime = 150ms;
+// Longer, since a failure abandons a request that may be running.
+constexpr TimeDelta kWatchServiceTime = 500ms;
 constexpr TimeDelta kProbeInterval = 500ms;
 constexpr int kProbeAttemptCount = 2;
 
@@ -97,6 +99,21 @@ Task<Result<std::string>> RequestForwarder::FindContact(CellId cell_id) {
   }
 }
 
+Task<bool> RequestForwarder::WatchContact(CellId cell_id, std::string key,
+                                          std::function<void(Error)> on_failure) {
+  const ContactProbe probe;
+  for (int failure_count = 0;;) {
+    if (failure_count == 0) co_await SleepFor(context_.scheduler, kProbeInterval);
+    const Status status = co_await context_.CallCell(cell_id, key, probe, kWatchServiceTime);
+    failure_count = status ? 0 : failure_count + 1;
+    if (failure_count < kProbeAttemptCount) continue;
+    // The callback may destroy this task.
+    context_.scheduler.ScheduleTask(context_.scheduler.GetNow(),
+                                    std::bind_front(on_failure, status.GetError()));
+    co_return false;
+  }
+}
+
 Task<Result<HttpResponse>> RequestForwarder::RunInCell(CellId cell_id, HttpRequest request,
                                                        CallId required_call_id) {
   if (cell_id == context_.GetSelf().id) co_return co_await RunLocally(request, required_call_id);
@@ -105,10 +122,13 @@ Task<Result<HttpResponse>> RequestForwarder::RunInCell(CellId cell_id, HttpReque
   if (!key) co_return MakeCellError(context_.GetTable(), cell_id, key.GetError());
   const ForwardedRequest forwarded{request.method, request.target,       request.authorization,
                                    request.body,   request.content_type, required_call_id};
-  const Task<Result<ForwardedResponse>> call =
-      request.method == "GET" ? context_.CallCell(cell_id, *key, ForwardedRead{forwarded}, kServiceTime)
-                              : context_.CallCell(cell_id, *key, ForwardedChange{forwarded}, kServiceTime);
-  Result<ForwardedResponse> response = co_await call;
+  Channel<Result<ForwardedResponse>> responses;
+  tasks_.AddTask(request.method == "GET"
+                     ? context_.CallCell(cell_id, *key, ForwardedRead{forwarded}, kServiceTime)
+                     : context_.CallCell(cell_id, *key, ForwardedChange{forwarded}, kServiceTime),
+                 responses.CreateCallback());
+  const Task<bool> watch = WatchContact(cell_id, *key, responses.CreateCallback());
+  Result<ForwardedResponse> response = co_await responses.Receive();
   if (response)
     co_return HttpResponse{response->status, response->content_type, std::move(response->body),
                            response->headers};

@@ -19,6 +19,8 @@ class RequestForwarder {
   Task<Result<HttpResponse>> RunLocally(HttpRequest request, CallId required_call_id);
   // Returns the key of a node that has just answered, so that a failed one does not cost a request's timeout.
   Task<Result<std::string>> FindContact(CellId cell_id);
+  // Probes the node of `key` until the task is destroyed, or that node stops answering.
+  Task<bool> WatchContact(CellId cell_id, std::string key, std::function<void(Error)> on_failure);
 
   const HomeContext& context_;
   const HttpRouter& router_;
