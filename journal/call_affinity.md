@@ -76,6 +76,7 @@ Cut to 26 s, on the second machine. Each cell has one run, or two. Every run pas
 | **Also a parallel fan-out from 600 us of work on** | 81.4 | 4.04 | 0.8 | 2.9 |
 
 D's gain is within the noise of these runs. The slowest percent are the large call's 720p frames, which wait for an iteration on two nodes, so only a node with 24 clients of one call uses the last row.
+That row had it on all nodes, and predates standby connections. The combination that was kept has not been timed, and no figure of this entry has three alternating runs yet.
 
 **The goal of 95 participants per core is out of reach with kernel sockets on loopback.** It leaves 1.9 cores beside the burn, and the kernel and the control hosts [alone take 2.0](shared_messages.md). The two designs that send fewer messages, waiting video and longer iterations,
 were measured there, and gain under 1% of the total each for 1 ms or more of delay. No message was removed here.
