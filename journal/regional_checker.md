@@ -77,6 +77,9 @@ earlier ledger has within 300 ms. A query whose interval separates the two copie
 
 The checker placed a missing packet by the least offset of any speaker. A remote speaker is recorded later by its link's delay, so a correct gap seemed to start late.
 
+Those seeds ran with an excuse that a review then rejected: a client that had fallen back to another region counted as having a lossy link, which hid that it never returned.
+Without it, and with clients that return, 43 of 500 new seeds (3001 to 3500) fail. They also show CELL-10 to CELL-12, whose causes are not traced. Nor are seeds 3099 (speech 416 ms before its picture) and 3367 (an `end` without success for 15 s).
+
 **Scale**, on a machine shared with other work:
 
 | Run | Participants | With media | CPU | Memory | Violations | Resume, max | Copies |
