@@ -109,11 +109,15 @@ at_s = 4
 action = "pause_node"
 target = "zone"
 )";
-  // Only some placements make a recording ask after the rooms.
-  for (uint64_t seed = 1; seed <= 8; ++seed) {
-    const Result<Workload> workload = ParseWorkload(kZoneLoss, "test.toml", {.seed = seed});
-    const RunReport report = CreateRunReport(*RunSimulation(*CreateRunPlan(*workload)));
-    EXPECT_TRUE(report.is_successful) << "seed=" << seed << "\n" << report.summary;
+  // Only some placements make a recording ask after the rooms, and only if its sender has no standby.
+  for (const bool has_standby : {true, false}) {
+    for (uint64_t seed = 1; seed <= 8; ++seed) {
+      Result<Workload> workload = ParseWorkload(kZoneLoss, "test.toml", {.seed = seed});
+      workload->cluster.has_client_standby = has_standby;
+      const RunReport report = CreateRunReport(*RunSimulation(*CreateRunPlan(*workload)));
+      EXPECT_TRUE(report.is_successful) << "seed=" << seed << " standby=" << has_standby << "\n"
+                                        << report.summary;
+    }
   }
 }
 
