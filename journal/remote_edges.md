@@ -58,3 +58,9 @@ A remote edge cannot write a track ledger itself: each append would take a round
 | Every change of a call answered 503 (3 of 400 seeds) | The coverage round required each node to have the controller's view version. A restarted watch reports etcd's latest revision, which no other node reaches until the membership changes. The round for local edges has a fallback, so this never showed. | A current view with the same schedulable nodes counts too. The model has no versions, and does not cover this rule. |
 | A client was told of a partition after 4.5 s | Its first report waited 2 s behind an unanswered empty one. | The time counts from the change, not from the report. |
 | Clients stayed in a distant region after their own had returned | Nothing moved them back. | They probe the region that was unavailable, and return by a handover. |
+
+## Real processes
+
+A test with Chromium, Firefox and baresip in three regions (160 ms, 1% loss) has not passed yet, and is on the branch `wip/remote`. Its 48 server processes and three clients had two cores of a saturated machine.
+The browsers saw and heard each other and the room, and Firefox was told of a partition after 2.3 s. The room's composite had empty tiles while it was below its frame rate, and etcd stopped answering in the last run.
+A lack of CPU is the probable cause, and is unconfirmed. Firefox uses no loopback candidate, so the test reaches a region's media through NAT.
