@@ -86,8 +86,12 @@ Without it, and with clients that return, 43 of 500 new seeds (3001 to 3500) fai
 |---|---|---|---|---|---|---|---|
 | `global_peak.toml --scale 0.02 --media-share 0.02` | 20,914 | 12.7% | 1,084 s | 6.4 GB | 0 | 2.0 s | 1 |
 | `global_event.toml --scale 0.1`, with 1/20 of its members | 2,500 | All | 477 s | 2.8 GB | 0 | 1.4 s | 1 |
+| One cell of 200 nodes from `global_zone_loss.toml`, beside one of 5 | 89,060 | 0.4% | 1,575 s | 5.6 GiB | 0 | 2.2 s | |
 
-The profile is flat: the largest entry, the event heap, has 5.7%. The full sizes were not run.
+In that zone's loss, the cell's etcd peaks at 115% busy, with a mean of 15%, and misses the target of 60%. Nodes shed 3,380 clients, and some subscriptions need 17 s to return to full quality.
+
+The profile is flat: the largest entry, the event heap, has 5.7%. No full-size run finished. Twelve such cells would need about 19,000 CPU seconds and 67 GiB, which is above the target of 64 GiB.
+The full `global_event.toml` had used 9 CPU minutes and 5 GiB when it was stopped at 35 of its 90 s.
 
 ## Review of earlier changes to the checker
 
