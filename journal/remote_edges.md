@@ -64,3 +64,8 @@ A remote edge cannot write a track ledger itself: each append would take a round
 A test with Chromium, Firefox and baresip in three regions (160 ms, 1% loss) has not passed yet, and is on the branch `wip/remote`. Its 48 server processes and three clients had two cores of a saturated machine.
 The browsers saw and heard each other and the room, and Firefox was told of a partition after 2.3 s. The room's composite had empty tiles while it was below its frame rate, and etcd stopped answering in the last run.
 A lack of CPU is the probable cause, and is unconfirmed. Firefox uses no loopback candidate, so the test reaches a region's media through NAT.
+
+## Lead for CELL-10
+
+In its workload, the call's home cell is killed at 1.3 s, just after the recording began, and the remote edge's lease ends at 3.7 s. The packets from 3.08 s to that end are neither saved nor
+marked; the earlier ones are. So the end of the marker is too early, by about 0.6 s. The partitions of control hosts in that workload are probably not needed.

@@ -16,8 +16,8 @@ Task<Result<MetadataResponse>> AwaitTransaction(Store& store, MetadataTransactio
 }
 
 template <typename Store>
-Task<Result<MetadataResponse>> ReadKey(Store& store, std::string key) {
-  return AwaitTransaction(store, {.reads = {{.key = std::move(key)}}});
+Task<Result<MetadataResponse>> ReadKey(Store& store, const std::string& key) {
+  return AwaitTransaction(store, {.reads = {{.key = key}}});
 }
 
 // Reads in pages, so the result is not a snapshot. It has each key that exists throughout.
