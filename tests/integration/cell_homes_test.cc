@@ -171,6 +171,7 @@ INSTANTIATE_TEST_SUITE_P(Seeds, ConcurrentClaimsTest, testing::Range(1, 4));
 // Placements give a call only a short-lived head, so homes are also released while others are claimed.
 TEST_P(ConcurrentClaimsTest, NeverGivesACallTwoHomes) {
   std::vector<CallId> call_ids;
+  call_ids.reserve(40);
   for (int index = 0; index < 40; ++index)
     call_ids.push_back(fmt::format("{}call-{}", index % 2 == 0 ? "" : "region-eu.", index));
   const auto draw = [&](size_t count) { return static_cast<int>(client_host_.GenerateRandom() % count); };

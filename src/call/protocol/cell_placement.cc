@@ -24,7 +24,8 @@ CellId SelectEdgeCell(const CellTable& table, const CallId& call_id, CellId home
 
 void RequestCellPlacement(RemoteCells& cells, const CallId& call_id, bool may_redirect, CallbackGuard& guard,
                           std::function<void(const Result<std::optional<CellPlacement>>&)> callback) {
-  const auto handle_home = [=, &cells, &guard](const Result<std::optional<CallHome>>& home) {
+  const auto handle_home = [&cells, &guard, call_id, may_redirect,
+                            callback = std::move(callback)](const Result<std::optional<CallHome>>& home) {
     if (!home) {
       const Error& error = home.GetError();
       const bool is_transient = error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kTimeout;

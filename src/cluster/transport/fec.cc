@@ -74,7 +74,8 @@ struct Equation {
     const uint8_t factor =
         field.products[entry->second][field.inverses[other.coefficients.at(packet_number)]];
     for (const auto& [number, coefficient] : other.coefficients) {
-      if ((coefficients[number] ^= field.products[factor][coefficient]) == 0) coefficients.erase(number);
+      coefficients[number] ^= field.products[factor][coefficient];
+      if (coefficients[number] == 0) coefficients.erase(number);
     }
     AddMultiple(factor, other.symbol, symbol);
   }
