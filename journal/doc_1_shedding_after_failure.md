@@ -17,5 +17,5 @@ A limit that refuses a third to a half of the clients still does not keep the pr
 
 **Expected failure.** `OverloadTest.AdmittedViewersStayServedWhileANodeIsDown`.
 
-**Partly fixed** by [the zone's reserve](zone_reserve.md): calls that are small beside a node are served in full again. The workload above, whose calls each take a third of a link,
+**Partly fixed** by [the zone's reserve](zone_reserve.md): calls that are small beside a node are served in full again in the simulator, but not on full real nodes. The workload above, whose calls each take a third of a link,
 still sheds in 14 of 32 seeds instead of 31, since one survivor gets a call more than the other.

@@ -26,13 +26,14 @@ So the floor of a room that moves is about 720 ms at the worst phase. A shorter 
 |---|---|---|
 | None | 1,169 | 1,262 |
 | A standby observes its ports in advance | 737 | 955, 986, 1,043 |
-| A dialog key, and clients with standby connections | 717 | |
+| A dialog key, and clients with standby connections | 717 | 856, 863, 864 |
 
 **Ports.** A standby listens on the ports for the rooms that one zone's loss would give it. Committing them in advance too would have let each crash quarantine half as many ports again,
 so it commits them in one transaction beside its claims. Latching only to the SSRC that the predecessor knew needs no observation, but was not built: a room may change its SSRC after a re-INVITE.
 
 **Claims.** A trace of the controllers' transactions on a busy machine showed 190 to 270 ms for those with 80 to 108 kB, and as much for the reads that waited behind them.
 A claim changes only the owner and the term, but wrote the room's encrypted dialog again. The dialog now has a key of its own.
+Afterwards the last claim took 107 to 149 ms, and the last composite 44 to 107. Those runs also reach etcd over gRPC, so the two gains are not separated. **The target is missed by 60 ms.**
 
 **Not built.** A successor that is chosen and holds a slot before the failure. Placement takes one message, so it would save only the 33 ms of the first tick, which is not on the path of the slowest rooms.
 A re-INVITE before its claim is committed would save the claim, but could send a call's media to a room that was removed meanwhile.

@@ -83,3 +83,15 @@ Sixteen cores of an AMD EPYC virtual machine per run, one run per row, before cl
 
 **The reserve does not shorten the resumes.** In every traced run the survivors' input waited for up to 180 to 390 ms during 1 to 2 s, whatever the limit, and all video was shed. About 160 resumes
 with their handshakes share one core with the packets. Shedding ahead of them did not help, so on the cores a resume now counts as any other client.
+
+## The result on real processes
+
+Three runs of each workload with all changes, and with clients that keep a standby connection. None had a violation, a false failover, or more than two keyframe requests per sender and second.
+
+| Workload | Admitted | `resume_ms.p99` | Served from 5 s after the fault |
+|---|---|---|---|
+| The full cluster of three cores | 1,019, 1,114, 931 | 2,886, 935, 1,498 | 0.60, 0.65, 0.45 |
+| `planned_zone_loss.toml`; the load generator was saturated in the third | 670, all | 1,178, 1,068, 1,040 | 1, 1, 1 |
+
+**The full cluster misses its target of 0.999, which the simulator meets.** It sheds in waves for 15 s or more, and does worse than the runs above, which had no standby connections.
+That was not traced. A guess: after the loss, most clients open a new standby connection, whose handshakes the reserve does not include and the simulator hardly charges.
