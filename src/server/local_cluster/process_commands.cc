@@ -23,7 +23,8 @@ using Addresses = std::span<const SocketAddress>;
 
 Addresses SelectCellHosts(Addresses addresses, int cell_index) {
   constexpr size_t kCount = ClusterLayout::kControlHostCount;
-  return addresses.subspan(cell_index * kCount, kCount);
+  const std::span<const SocketAddress> remaining = addresses.subspan(cell_index * kCount);
+  return remaining.first(std::min<size_t>(kCount, remaining.size()));
 }
 
 std::string FormatAddresses(Addresses addresses) {
