@@ -76,3 +76,7 @@ optimized. Overlapping speech is still absent from the workloads; by [the mixer'
 
 The cores outside the pixels rose from 4.0 to 4.2, which was not traced. The earlier figure of 94 came from a fifth of the load on a slower host, so it is no baseline for these. The peer's scenario has
 only 2 x 2 grids, no simulcast and no recording, and its picture quality was not compared.
+
+## Commits that are not in the product
+
+The VP8 loop-filter skip, which was never built, is commit b9df30dd.

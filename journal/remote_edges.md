@@ -61,7 +61,7 @@ A remote edge cannot write a track ledger itself: each append would take a round
 
 ## Real processes
 
-A test with Chromium, Firefox and baresip in three regions (160 ms, 1% loss) has not passed yet, and is on the branch `wip/remote`. Its 48 server processes and three clients had two cores of a saturated machine.
+A test with Chromium, Firefox and baresip in three regions (160 ms, 1% loss) has not passed yet, and is in commit 0acce8cf. Its 48 server processes and three clients had two cores of a saturated machine.
 The browsers saw and heard each other and the room, and Firefox was told of a partition after 2.3 s. The room's composite had empty tiles while it was below its frame rate, and etcd stopped answering in the last run.
 A lack of CPU is the probable cause, and is unconfirmed. Firefox uses no loopback candidate, so the test reaches a region's media through NAT.
 

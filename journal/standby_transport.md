@@ -136,3 +136,7 @@ link switches at once. That deleted the suspension of video and the held estimat
 - When the survivors' links are saturated, the longest resume is worse: 0.8 to 3.7 s against 0.7 to 2.2 s, in ten seeds of 36 clients on three nodes of 26 Mbit/s. The cause was not traced.
 - A second failure within 6 s finds no standby.
 - Simulated clients outside the media sample have no standby, so large simulations omit its control traffic.
+
+## Commits that are not in the product
+
+The ICE restart is commit f7b1b8eb, and the instant switch for every drain is 436f1436.

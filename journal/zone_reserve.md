@@ -95,3 +95,7 @@ Three runs of each workload with all changes, and with clients that keep a stand
 
 **The full cluster misses its target of 0.999, which the simulator meets.** It sheds in waves for 15 s or more, and does worse than the runs above, which had no standby connections.
 That was not traced. A guess: after the loss, most clients open a new standby connection, whose handshakes the reserve does not include and the simulator hardly charges.
+
+## Commits that are not in the product
+
+The design in which a full survivor hands calls to another is commit fda03d1b.

@@ -2,6 +2,7 @@
 
 #include <boost/json/serialize.hpp>
 
+#include "testing/known_issue.h"
 #include "tests/integration/cell_test_support.h"
 
 namespace ronde::tools {
@@ -201,6 +202,14 @@ TEST_F(CellAdditionTest, MakesARunningClusterTheFirstCell) {
   EXPECT_EQ(RequestFrom(kUsNode, "POST", "/v1/recordings/" + recording_id + "/stop").at("call_id"), "call");
   ExpectPinStatus(kUsNode, pin, 200);
   EXPECT_EQ(CreateCall(kUsNode, "new").at("cell"), "us-0");
+}
+
+TEST_F(CellAdditionTest, KnownIssueAnyEarlierCallIdLetsTheFirstCellJoin) {
+  CreateCall(0, "region-north.standup");
+  RestartMonitors(0);
+  RestartNodes(0, 5);
+  world_.RunFor(20s);
+  ExpectKnownIssue("CELL-14", RequestFrom(0, "GET", "/v1/cells").at_pointer("/cells/0/state") == "active");
 }
 
 TEST_F(CellAdditionTest, KeepsACellJoiningWhoseCallAnotherCellHas) {
