@@ -9,6 +9,7 @@ extern "C" {
 
 #include "media/video_codec/image_decoder.h"
 #include "media/video_codec/image_pool.h"
+#include "media/video_codec/vp8_filter_level.h"
 
 namespace ronde {
 namespace {
@@ -63,6 +64,10 @@ class LibavcodecDecoder : public ImageDecoder {
 
   Result<ImagePointer> DecodeFrame(ByteView payload) override {
     first_error = {};
+    if (context_->codec_id == AV_CODEC_ID_VP8) {
+      const std::optional<int> level = ReadVp8FilterLevel(payload);
+      context_->skip_loop_filter = level && *level <= 24 ? AVDISCARD_NONREF : AVDISCARD_DEFAULT;
+    }
     // The library copies the payload into a padded buffer.
     packet_->data = const_cast<uint8_t*>(payload.data());
     packet_->size = static_cast<int>(payload.size());
