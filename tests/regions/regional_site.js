@@ -48,6 +48,24 @@ export class RegionalSite {
     return { executablePath, pipe: true };
   }
 
+  /** Firefox, in the region us, uses no loopback candidate, so it reaches that region's media through NAT. */
+  createFirefoxOptions() {
+    const [publicIp, regionIp] = ["10.0.0.3", getRegionIp("us")];
+    execFileSync("nft", ["--file", "-"], {
+      input: `add table ip media
+        add chain ip media output { type nat hook output priority -100; }
+        add chain ip media input { type nat hook input priority 100; }
+        add rule ip media output ip daddr ${publicIp} dnat to ${regionIp}\n`,
+    });
+    const replaceCandidates = (from, to) => {
+      const { setRemoteDescription } = RTCPeerConnection.prototype;
+      RTCPeerConnection.prototype.setRemoteDescription = function ({ type, sdp }) {
+        return setRemoteDescription.call(this, { type, sdp: sdp.replaceAll(from, to) });
+      };
+    };
+    return { preparePage: (page) => page.evaluateOnNewDocument(replaceCandidates, regionIp, publicIp) };
+  }
+
   getSipAddress(nodeId) {
     const config = readFileSync(join(this.cluster.directory, `ronde-data/node-${nodeId}.toml`), "utf8");
     return config.match(/^sip_address = "(.*)"/m)[1];

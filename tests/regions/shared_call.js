@@ -46,7 +46,7 @@ test("Chromium in eu, Firefox in us and a room in asia share a recorded call", a
   // Each browser opens the page of a distant node.
   const blue = await BrowserParticipant.join(site, 10, "blue", "chromium", site.createChromiumOptions("eu"));
   await waitUntilPasses(async () => assert.ok("blue" in (await listEdges())));
-  const yellow = await BrowserParticipant.join(site, 0, "yellow", "firefox");
+  const yellow = await BrowserParticipant.join(site, 0, "yellow", "firefox", site.createFirefoxOptions());
   const red = await BaresipRoom.dial(site, 11, "red", {
     audioCodec: "opus/48000/2",
     ip: getRegionIp("asia"),
