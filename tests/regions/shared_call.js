@@ -52,6 +52,8 @@ test("Chromium in eu, Firefox in us and a room in asia share a recorded call", a
     ip: getRegionIp("asia"),
     commandPrefix: getCommandPrefix("asia"),
   });
+  // A room that is its composite's only consumer would not see its own tile.
+  const { recording_id: recordingId } = await site.fetchJson("/v1/recordings", { call_id: "demo" });
   const participants = { blue, yellow, red };
   const readStatus = () => yellow.page.$eval("#status", (element) => element.textContent);
 
@@ -61,7 +63,6 @@ test("Chromium in eu, Firefox in us and a room in asia share a recorded call", a
     assert.equal(getRegionOfNode((await describeCall()).controller_node), "eu");
   });
 
-  const { recording_id: recordingId } = await site.fetchJson("/v1/recordings", { call_id: "demo" });
   const readTimeline = () => site.fetchJson(`/v1/recordings/${recordingId}`);
   const waitForSegments = async () => {
     const segmentCount = (await readTimeline()).segments.length;
