@@ -91,6 +91,7 @@ void ScriptedParticipant::SendJoin(std::unique_ptr<WebSocket> web_socket, bool u
     join.resume_token = resume_token_;
     join.generation = ++generation_;
     join.is_handover = is_handover;
+    join.is_standby = is_standby;
   }
   signalling_.emplace(
       std::move(web_socket), join,

@@ -41,6 +41,7 @@ class ScriptedParticipant {
   bool has_sources = true;
   bool are_sources_enabled = true;
   bool is_handover = false;
+  bool is_standby = false;
   int node_index = 0;
   bool is_open = false;  // Also while it connects.
   // Sent right after `join`.

@@ -130,6 +130,8 @@ struct RunFindings {
   DurationHistogram full_resume_latency;
   std::map<EventAction, DurationHistogram> resume_latency_by_action;
   std::map<ClientKind, DurationHistogram> resume_latency_by_kind;
+  // By what was interrupted and for whom, such as "screen_to_phone".
+  std::map<std::string, DurationHistogram> resume_latency_by_path;
   std::map<ClientKind, DurationHistogram> freeze_duration_by_kind;
   LatencyFindings freeze_duration;
 

@@ -219,6 +219,8 @@ json::object CreateReportFigures(const RunHistory& history, const RunAnalysis& a
   for (const auto& [key, latency] : kLatencyKeys) figures[key] = ToJson((findings.*latency).histogram);
   figures["resume_ms_by_action"] = ToJson(findings.resume_latency_by_action);
   figures["resume_ms_by_kind"] = ToJson(findings.resume_latency_by_kind);
+  json::object& by_path = figures["resume_ms_by_path"].emplace_object();
+  for (const auto& [path, histogram] : findings.resume_latency_by_path) by_path[path] = ToJson(histogram);
   figures["full_resume_ms"] = ToJson(findings.full_resume_latency);
   figures["freeze_ms_by_kind"] = ToJson(findings.freeze_duration_by_kind);
   figures["dropped_clients"] = std::ranges::count_if(history.clients, WasDropped);

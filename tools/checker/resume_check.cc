@@ -180,6 +180,14 @@ TimeDelta GetRedialDuration(const CallRecord& call, ClientIndex client_index, Ru
   return duration;
 }
 
+// A forwarded camera is named after its sender's kind.
+std::string_view GetOriginName(const ViewerRecord& viewer, PlannedSource source, const FrameGap& gap) {
+  const ReceivedStreamRecord& stream = *gap.previous_frame->stream;
+  if (stream.rendition || source.IsComposite()) return "rendition";
+  if (stream.source.kind == SourceKind::kScreen) return "screen";
+  return GetName(viewer.call.plan.clients[source.client_index].kind);
+}
+
 void CheckInterruption(const ViewerRecord& viewer, const DemandedSubscription& subscription,
                        RunTime fault_time, const FrameGap& gap, RunFindings& findings) {
   const ClusterTimeline& cluster = viewer.call.cluster;
@@ -233,7 +241,12 @@ void CheckInterruption(const ViewerRecord& viewer, const DemandedSubscription& s
                : describe();
   });
   findings.resume_latency_by_action[cluster.FindLatestTransition(fault_time)->action].AddSample(latency);
-  findings.resume_latency_by_kind[viewer.call.plan.clients[viewer.client_index].kind].AddSample(latency);
+  const ClientKind viewer_kind = viewer.call.plan.clients[viewer.client_index].kind;
+  findings.resume_latency_by_kind[viewer_kind].AddSample(latency);
+  findings
+      .resume_latency_by_path[fmt::format("{}_to_{}", GetOriginName(viewer, source, gap),
+                                          GetName(viewer_kind))]
+      .AddSample(latency);
 }
 
 }  // namespace

@@ -317,7 +317,7 @@ bool ClientSession::IsPingUnanswered() const {
 }
 
 void ClientSession::ProbeStandby() {
-  if (failure_ || switch_trigger_ || !first_standby_ || !IsPingUnanswered()) return;
+  if (failure_ || !first_standby_ || !IsPingUnanswered()) return;
   standby_probe_ = std::make_unique<EmulatedWebSocket>(
       client_.environment.scheduler, client_.environment.network, client_.link, *first_standby_, "/v1/signal",
       EmulatedWebSocket::ConnectCallbacks{.on_open =

@@ -552,7 +552,6 @@ export class CallClient {
   }
 
   private async probeStandby(): Promise<boolean> {
-    if (this.standby.isReady) return false;
     const urls = this.resumeInfo.standbys.filter((url) => this.isUrlAllowed(url)).slice(0, 1);
     const probe = await SignallingConnection.connect(urls, STANDBY_PROBE_TIMEOUT_MS).catch(() => undefined);
     probe?.close();
