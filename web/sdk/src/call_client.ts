@@ -23,7 +23,7 @@ import {
   UnansweredJoin,
 } from "./signalling_connection.js";
 import { SilenceDetector } from "./silence_detector.js";
-import { type Connection, StandbyKeeper } from "./standby.js";
+import { type Connection, StandbyKeeper, usesIceRestart } from "./standby.js";
 import { SwitchTrigger } from "./switch_trigger.js";
 import { TransportFallback } from "./transport_fallback.js";
 
@@ -377,7 +377,44 @@ export class CallClient {
     this.standby.setUrls(this.getStandbyUrls());
   }
 
-  private connectStandby(url: string, isCancelled: () => boolean) {
+  private async restartIce(signalling: SignallingConnection, previous: Session): Promise<void> {
+    const { media } = previous;
+    const sdp = await media.createOffer(true);
+    const resume = {
+      token: this.resumeInfo.resume_token,
+      generation: ++this.generation,
+      positions: media.getPositions(),
+    };
+    const joined = await signalling.sendRequest(
+      {
+        type: "join",
+        version: PROTOCOL_VERSION,
+        sdp,
+        sources: media.describeSources(),
+        view: this.view,
+        list_participants: true,
+        use_standby: true,
+        resume,
+      },
+      "joined",
+      STANDBY_TIMEOUT_MS,
+    );
+    signalling.send({ type: "positions", positions: media.getPositions() });
+    previous.silenceDetector.stop();
+    previous.signalling.close();
+    this.session = undefined;
+    this.startSession(signalling, media, joined, true);
+    this.setResumeInfo(joined);
+    await media.acceptRestartAnswer(joined.sdp);
+  }
+
+  private async connectStandby(url: string, isCancelled: () => boolean): Promise<Connection> {
+    if (usesIceRestart())
+      return [
+        await SignallingConnection.connect([url], STANDBY_TIMEOUT_MS),
+        this.session!.media,
+        this.resumeInfo as Joined,
+      ];
     const createCredentials = (): Credentials => {
       if (isCancelled()) throw createCancellationError();
       const token = this.resumeInfo.resume_token;
@@ -421,6 +458,12 @@ export class CallClient {
     // A listener may have disconnected.
     const connection = this.standby.takeConnection();
     if (!connection) return false;
+    if (usesIceRestart()) {
+      this.restartIce(connection[0], previous).catch(
+        (error: Error) => (console.error(error), this.fail(error)),
+      );
+      return true;
+    }
     this.listener.onSwitching();
     const activation = this.activateStandby(connection, previous, silenceMs, false);
     this.startSession(...connection, true);

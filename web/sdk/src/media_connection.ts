@@ -78,8 +78,8 @@ export class MediaConnection {
    * The node is ICE-lite, so the offer needs no candidates. Applying the offer starts to gather them, and
    * therefore waits for the TURN credentials, which come with the answer.
    */
-  async createOffer(): Promise<string> {
-    this.offerSdp = (await this.peerConnection.createOffer()).sdp ?? "";
+  async createOffer(iceRestart = false): Promise<string> {
+    this.offerSdp = (await this.peerConnection.createOffer({ iceRestart })).sdp ?? "";
     this.mids = this.offerSdp.match(/(?<=^a=mid:)\S+/gm) ?? [];
     return this.offerSdp;
   }
@@ -92,6 +92,15 @@ export class MediaConnection {
       mid: this.mids[index] ?? "",
       enabled: track !== null,
     }));
+  }
+
+  /** Another node has another certificate, so DTLS starts again too. */
+  async acceptRestartAnswer(sdp: string): Promise<void> {
+    this.timingsByMid.clear();
+    await this.queueUpdate(async () => {
+      await this.peerConnection.setLocalDescription({ type: "offer", sdp: this.offerSdp });
+      await this.peerConnection.setRemoteDescription({ type: "answer", sdp });
+    });
   }
 
   async acceptAnswer(sdp: string, configuration: RTCConfiguration): Promise<void> {

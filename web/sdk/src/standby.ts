@@ -120,6 +120,7 @@ export class StandbyKeeper {
       ({ type }) => type === "pong" && this.callbacks.onPong(),
       () => this.handleFailure(attempt),
     );
+    if (usesIceRestart()) return this.handleConnected(attempt);
     media.observeConnection(() => {
       if (this.attempt === attempt && !this.isReady && media.isConnected()) this.handleConnected(attempt);
     });
@@ -155,5 +156,10 @@ export class StandbyKeeper {
 
 function closeConnection([signalling, media]: Connection): void {
   signalling.close();
-  media.close();
+  if (!usesIceRestart()) media.close();
+}
+
+/** The second design: only the WebSocket is opened in advance, and the RTCPeerConnection restarts ICE. */
+export function usesIceRestart(): boolean {
+  return Boolean((globalThis as { usesIceRestart?: boolean }).usesIceRestart);
 }
