@@ -36,6 +36,14 @@ inline constexpr TimeDelta kPongTimeout = 500ms;
 // After an unanswered ping. A standby that then completes a handshake ends the wait for the pong.
 inline constexpr TimeDelta kStandbyProbeDelay = 200ms;
 
+// With a standby connection, a client pings after this much silence. It exceeds the frame interval of a phone.
+inline constexpr TimeDelta kSilenceBeforeSwitchPing = 100ms;
+// The standby is pinged this long after the node. Both pings cross the client's link, so the standby's pong
+// arrives first only if the node is silent. A lower value takes more jitter for a failure.
+inline constexpr TimeDelta kStandbyPingDelay = 30ms;
+// A client stays with a node that stalls for less.
+inline constexpr TimeDelta kMinSilenceBeforeSwitch = 150ms;
+
 // Recovery.
 
 // A client waits this long for its first standby once another has answered, which keeps calls together.

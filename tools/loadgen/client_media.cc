@@ -78,6 +78,10 @@ void ClientMedia::StopSending() {
   for (VideoSender& sender : video_senders_) sender.StopSending();
 }
 
+void ClientMedia::PauseUpperLayers() {
+  for (VideoSender& sender : video_senders_) sender.SetActiveLayers({true, false, false});
+}
+
 void ClientMedia::SetSenderConditions(const SenderConditions& conditions) {
   for (VideoSender& sender : video_senders_) sender.SetConditions(conditions);
 }

@@ -23,6 +23,9 @@ class ClientMedia {
 
   void StartSending(MediaConnection& connection, ParticipantId participant_id);
   void StopSending();
+  // Call before `StartSending` on a standby.
+  void PauseUpperLayers();
+  bool HasVideoSource() const { return !video_senders_.empty(); }
   void SetSenderConditions(const SenderConditions& conditions);
   void SetH264Requested(bool is_requested);
   void SetActiveLayers(SourceKind kind, const std::vector<bool>& active_layers);

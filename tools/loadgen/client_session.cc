@@ -11,11 +11,6 @@ namespace {
 // Without media, the absence of UDP packets means nothing, and only the WebSocket's own timeouts apply.
 constexpr TimeDelta kThinnedSilenceBeforePing = 2s;
 constexpr TimeDelta kThinnedPongTimeout = 5s;
-// Covers a keyframe from each rate-limited sender.
-constexpr TimeDelta kMaxHandoverDuration = 3s;
-constexpr TimeDelta kHandoverPollInterval = 20ms;
-// A browser holds each audio packet for at least one packet's duration.
-constexpr TimeDelta kMinAudioBufferDuration = 20ms;
 
 }  // namespace
 
@@ -24,13 +19,14 @@ ClientSession::ClientSession(Client client, std::unique_ptr<EmulatedWebSocket> w
     : client_(client),
       callbacks_(std::move(callbacks)),
       connection_index_(static_cast<uint16_t>(client.history.connections.size() - 1)),
+      layout_(join.layout),
       offer_(client.environment.scheduler, client.environment.dtls_context, client.media.GetTracks()),
-      handover_timer_(client.environment.scheduler, [this] { CheckHandover(); }),
+      switch_order_timer_(client.environment.scheduler, [this] { std::function(callbacks_.on_switch_due)(); }),
       liveness_timer_(client.environment.scheduler, [this] { CheckLiveness(); }),
       probe_timer_(client.environment.scheduler, [this] { ProbeStandby(); }),
       failure_timer_(client.environment.scheduler,
                      [this] { std::function(callbacks_.on_failed)(SessionFailure(*failure_)); }) {
-  if (join.is_handover) handover_.emplace();
+  if (join.is_standby) standby_record_.emplace();
   join.sdp = offer_.GetSdp();
   join.sources = client_.media.GetSourceDeclarations();
   RecordJoinMessage(join, client.environment.clock.GetNow(), GetRecord());
@@ -41,8 +37,9 @@ ClientSession::ClientSession(Client client, std::unique_ptr<EmulatedWebSocket> w
 ClientSession::~ClientSession() { CloseMedia(); }
 
 void ClientSession::CloseMedia() {
-  if (connection_ && !handover_) client_.media.StopSending();
-  handover_timer_.Stop();
+  if (connection_ && !IsStandby()) client_.media.StopSending();
+  switch_trigger_.reset();
+  switch_order_timer_.Stop();
   connection_.reset();
   socket_.reset();
   if (!GetRecord().end_time) GetRecord().end_time = client_.environment.clock.GetNow();
@@ -63,44 +60,50 @@ void ClientSession::SendPositions() { signalling_->SendPositions(client_.positio
 
 void ClientSession::HandleConnected() {
   GetRecord().connected_time = client_.environment.clock.GetNow();
-  if (handover_) return handover_timer_.StartPeriodic(kHandoverPollInterval);
+  if (!IsStandby()) return client_.media.StartSending(*connection_, GetRecord().participant_id);
+  if (!failure_) callbacks_.on_standby_connected();
+}
+
+// The SDK takes the smallest of its pings' round trips.
+TimeDelta ClientSession::GetRoundTrip() const {
+  return client_.link.uplink.GetConditions().delay + client_.link.downlink.GetConditions().delay;
+}
+
+void ClientSession::SetStandby(ClientSession* standby) {
+  switch_trigger_.reset();
+  if (standby == nullptr || !connection_ || !client_.history.has_media) return;
+  switch_trigger_.emplace(
+      client_.environment.scheduler,
+      SwitchTrigger::Callbacks{.ping_node = [this] { SendPing(); },
+                               .ping_standby = [standby] { standby->SendPing(); },
+                               .has_video = [this] { return client_.media.HasVideoSource() || has_slots_; },
+                               .get_round_trip = [this] { return GetRoundTrip(); },
+                               .get_last_packet_time = [this] { return connection_->GetLastReceiveTime(); },
+                               .on_switch = callbacks_.on_switch_due});
+}
+
+void ClientSession::SwitchFrom(std::unique_ptr<ClientSession> previous, std::string resume_token) {
+  const ClientEnvironment& environment = client_.environment;
+  // The last frame left the previous node half a round trip before it arrived, and the message takes the rest.
+  const SwitchMessage message{std::move(resume_token), client_.positions.GetPositions(), layout_,
+                              std::min<TimeDelta>(environment.scheduler.GetNow() - previous->last_frame_time_, 1min) + GetRoundTrip(),
+                              std::move(previous->switch_state_)};
+  if (previous->GetRecord().end_reason.empty()) previous->GetRecord().end_reason = "switched";
+  // These packets have left the client.
+  if (previous->socket_) previous->socket_->FlushUplink();
+  previous.reset();
+
+  ConnectionRecord record = *std::exchange(standby_record_, std::nullopt);
+  record.attempt_time = environment.clock.GetNow();
+  record.join_send_time = record.joined_time = record.connected_time = record.attempt_time;
+  connection_index_ = static_cast<uint16_t>(client_.history.connections.size());
+  client_.history.connections.push_back(std::move(record));
+  client_.positions.ResetTimings();
+  signalling_->SendMessage(FormatSwitchMessage(message));
+  client_.media.PauseUpperLayers();
   client_.media.StartSending(*connection_, GetRecord().participant_id);
-}
-
-void ClientSession::CheckHandover() {
-  const std::vector<SlotsMessageRecord>& messages = client_.history.slots_messages;
-  const auto is_waiting = [this](const SlotRecord& slot) {
-    return (slot.mode == "forward" || slot.mode == "transcode") &&
-           !client_.video_handover->HasSwitched(slot.source);
-  };
-  const bool is_ready = !client_.history.has_media || messages.empty() ||
-                        std::ranges::none_of(messages.back().slots, is_waiting);
-  if (!failure_ &&
-      (is_ready || client_.environment.clock.GetNow() - *GetRecord().connected_time >= kMaxHandoverDuration))
-    callbacks_.on_joined();
-}
-
-void ClientSession::FlushUplink() {
-  if (socket_) socket_->FlushUplink();
-}
-
-void ClientSession::CommitHandover() {
-  if (!handover_) return;
-  handover_timer_.Stop();
-  PendingHandover handover = *std::exchange(handover_, std::nullopt);
-  GetRecord().joined_time = client_.environment.clock.GetNow();
-  client_.positions.AdoptConnection(handover.positions);
-  if (handover.slots) {
-    handover.slots->time = client_.environment.clock.GetNow();
-    client_.history.slots_messages.push_back(*std::move(handover.slots));
-  }
-  for (const ReceivedFrame& packet : handover.buffered_audio) {
-    if (client_.environment.scheduler.GetNow() - packet.arrival_time > kMinAudioBufferDuration) continue;
-    const RunTime time = client_.environment.clock.ToRunTime(packet.arrival_time);
-    RecordReceivedFrame(packet, {time, time, connection_index_}, client_.history);
-  }
-  signalling_->SendCommit();
-  client_.media.StartSending(*connection_, GetRecord().participant_id);
+  last_pong_time_ = environment.scheduler.GetNow();
+  if (!failure_) CheckLiveness();
 }
 
 void ClientSession::RequestKeyframes() {
@@ -120,11 +123,12 @@ void ClientSession::UpdatePacingRate() {
 SignallingConnection::Callbacks ClientSession::CreateSignallingCallbacks() {
   return {.on_message =
               [this](const boost::json::value& message) {
+                if (switch_trigger_) switch_trigger_->RecordMessage();
                 RecordNodeMessage(message, client_.environment.clock.GetNow(), GetRecord());
               },
           .on_resume_token =
               [this](const std::string& token, const std::vector<SocketAddress>& standbys) {
-                if (failure_ && !connection_) return;
+                if ((failure_ && !connection_) || IsStandby()) return;
                 first_standby_ = standbys.empty() ? std::nullopt : std::optional(standbys.front());
                 callbacks_.on_resume_token(token, standbys);
               },
@@ -137,7 +141,11 @@ SignallingConnection::Callbacks ClientSession::CreateSignallingCallbacks() {
           .on_reconnect =
               [this](const std::string& reason, const auto& handover_targets) {
                 if (!handover_targets) return Fail("reconnect: " + reason);
-                if (!failure_ && !handover_) callbacks_.on_handover_offered(*handover_targets);
+                if (!client_.environment.plan.workload.cluster.has_client_standby) {
+                  callbacks_.on_handover_offered(*handover_targets);
+                  return Fail("reconnect: " + reason);
+                }
+                if (!failure_) callbacks_.on_handover_offered(*handover_targets);
               },
           .on_error = std::bind_front(&ClientSession::HandleError, this),
           .on_slots = std::bind_front(&ClientSession::HandleSlots, this),
@@ -152,10 +160,13 @@ SignallingConnection::Callbacks ClientSession::CreateSignallingCallbacks() {
               },
           .on_pong =
               [this] {
+                if (IsStandby()) return callbacks_.on_standby_pong();
                 last_pong_time_ = client_.environment.scheduler.GetNow();
                 if (!failure_) CheckLiveness();
               },
-          .on_failed = [this](const std::string& reason) { Fail(reason); }};
+          .on_switch_state = [this](const boost::json::object& state) { switch_state_ = state; },
+          .on_switch_order = [this] { switch_order_timer_.StartAfter({}); },
+          .on_failed = [this](const std::string& reason) { Fail(reason, {.is_connection_closed = true}); }};
 }
 
 void ClientSession::HandleError(const SignallingConnection::NodeError& error) {
@@ -167,7 +178,7 @@ void ClientSession::HandleSlotTiming(const SignallingConnection::SlotTiming& tim
   if (!connection_) return;
   const std::optional<int> track_index = connection_->GetParameters().FindTrack(timing.mid);
   if (!track_index) return Fail(fmt::format("slot_timing has the unknown mid={:?}", timing.mid));
-  GetPositions().AddTiming(timing.source, *track_index, timing.rtp_timestamp, timing.position);
+  client_.positions.AddTiming(timing.source, *track_index, timing.rtp_timestamp, timing.position);
 }
 
 void ClientSession::HandleJoined(const SignallingConnection::Joined& joined) {
@@ -191,43 +202,29 @@ void ClientSession::HandleJoined(const SignallingConnection::Joined& joined) {
        .on_keyframe_requested = std::bind_front(&ClientMedia::HandleKeyframeRequest, &client_.media)});
   if (!connection) return Fail(connection.GetError().message);
   connection_ = std::move(*connection);
-  if (!handover_) GetRecord().joined_time = environment.clock.GetNow();
-  GetPositions().ResetTimings();
+  if (IsStandby()) return liveness_timer_.Stop();
+  GetRecord().joined_time = environment.clock.GetNow();
+  client_.positions.ResetTimings();
   CheckLiveness();
-  client_.video_handover.reset();
-  if (handover_) {
-    client_.video_handover.emplace(client_.history, connection_index_);
-  } else {
-    callbacks_.on_joined();
-  }
+  callbacks_.on_joined();
 }
 
 void ClientSession::HandleSlots(const std::vector<SignallingConnection::Slot>& slots) {
   if (!connection_) return;
-  SlotsMessageRecord record = CreateSlotsRecord(slots, client_.environment.clock.GetNow());
-  if (handover_) {
-    handover_->slots = std::move(record);
-  } else {
-    client_.history.slots_messages.push_back(std::move(record));
-  }
+  has_slots_ = !slots.empty();
+  client_.history.slots_messages.push_back(CreateSlotsRecord(slots, client_.environment.clock.GetNow()));
 }
 
 void ClientSession::HandleFrame(const ReceivedFrame& received) {
   last_frame_time_ = received.arrival_time;
-  if (handover_ && received.frame->codec == Codec::kOpus) {
-    std::erase_if(handover_->buffered_audio, [&](const ReceivedFrame& packet) {
-      return received.arrival_time - packet.arrival_time > kMinAudioBufferDuration;
-    });
-    return handover_->buffered_audio.push_back(received);
-  }
+  if (switch_trigger_) switch_trigger_->RecordFrame(received.arrival_time);
   const RunClock& clock = client_.environment.clock;
   const Timestamp exit_time =
       socket_->FindClusterExitTime(received.arrival_time).value_or(received.arrival_time);
   const FrameDelivery delivery{clock.ToRunTime(exit_time), clock.ToRunTime(socket_->GetLastArrivalTime()),
                                connection_index_};
   if (const std::optional<SourceId> source = RecordReceivedFrame(received, delivery, client_.history)) {
-    if (client_.video_handover) client_.video_handover->FilterLastFrame();
-    GetPositions().AddFrame(*source, received.track_index, received.rtp_timestamp);
+    client_.positions.AddFrame(*source, received.track_index, received.rtp_timestamp);
   }
 }
 
@@ -237,7 +234,7 @@ bool ClientSession::IsPingUnanswered() const {
 }
 
 void ClientSession::ProbeStandby() {
-  if (failure_ || !first_standby_ || !IsPingUnanswered()) return;
+  if (failure_ || switch_trigger_ || !first_standby_ || !IsPingUnanswered()) return;
   standby_probe_ = std::make_unique<EmulatedWebSocket>(
       client_.environment.scheduler, client_.environment.network, client_.link, *first_standby_, "/v1/signal",
       EmulatedWebSocket::ConnectCallbacks{.on_open =
@@ -273,10 +270,12 @@ void ClientSession::FailForSilence() {
   silence_failure_time_ = client_.environment.scheduler.GetNow();
 }
 
+bool ClientSession::HasRecovered() const {
+  return silence_failure_time_ && std::max(connection_->GetLastReceiveTime(), last_pong_time_) >= *silence_failure_time_;
+}
+
 bool ClientSession::TryRecover() {
-  if (!silence_failure_time_ ||
-      std::max(connection_->GetLastReceiveTime(), last_pong_time_) < *silence_failure_time_)
-    return false;
+  if (!HasRecovered()) return false;
   silence_failure_time_.reset();
   failure_.reset();
   GetRecord().end_reason.clear();

@@ -8,13 +8,13 @@
 #include "tools/loadgen/emulated_web_socket.h"
 #include "tools/loadgen/position_tracker.h"
 #include "tools/loadgen/reconnect_backoff.h"
-#include "tools/loadgen/video_handover.h"
+#include "tools/loadgen/switch_trigger.h"
 #include "tools/signalling_client/signalling_connection.h"
 
 namespace ronde::tools {
 
 // One client's signalling and media connection to one node, from its `join` message on. It writes the latest
-// record of `ClientHistory::connections`.
+// record of `ClientHistory::connections`. A standby appends its record at the switch.
 class ClientSession {
  public:
   // The state that survives a reconnect. Everything in it outlives the session.
@@ -24,51 +24,54 @@ class ClientSession {
     AccessLink& link;
     ClientMedia& media;
     PositionTracker& positions;
-    std::optional<VideoHandover>& video_handover;
   };
   struct Callbacks {
-    // The node accepted the join, or a handover is ready for its commit. Must destroy the client's previous
-    // session, and not this one.
+    // The node accepted the join. Must destroy the client's previous session, and not this one.
     std::function<void()> on_joined;
     std::function<void(std::string resume_token, const std::vector<SocketAddress>& standbys)> on_resume_token;
     // Called at most once, from a timer; it may destroy the session. A session that has joined continues to
     // send and receive. It is called again after a `TryRecover`.
     std::function<void(const SessionFailure& failure)> on_failed;
     std::function<void(const std::vector<SocketAddress>& targets)> on_handover_offered;
+    // From a timer: the node has ordered the switch, or is silent while the standby answers. It may destroy the
+    // session.
+    std::function<void()> on_switch_due;
+    // These two run for a standby, instead of the first two.
+    std::function<void()> on_standby_connected;
+    std::function<void()> on_standby_pong;
   };
 
-  // The session adds its SDP and sources to `join`. In a handover, it only receives video until
-  // `CommitHandover`.
+  // The session adds its SDP and sources to `join`.
   ClientSession(Client client, std::unique_ptr<EmulatedWebSocket> web_socket, JoinMessage join,
                 TimeDelta join_timeout, Callbacks callbacks);
   ~ClientSession();
 
-  // Undoes the failure, and returns true, if its cause was silence and the node has been heard since.
+  // True if the failure's cause was silence, and the node has been heard since.
+  bool HasRecovered() const;
+  // Undoes the failure, and returns true, if `HasRecovered`.
   bool TryRecover();
   void SendPositions();
-  bool IsConnected() const { return connection_ && connection_->IsConnected(); }
-  // Call after the previous session was destroyed. Does nothing without a handover.
-  void CommitHandover();
-  // Call before a handover destroys this session.
-  void FlushUplink();
+  void SendPing() { signalling_->SendPing(); }
+  void SendReady() { signalling_->SendReady(); }
+  // Compares the node with `standby` from now on, which may be null. Call again before that is destroyed.
+  void SetStandby(ClientSession* standby);
+  void HandleStandbyPong() {
+    if (switch_trigger_) switch_trigger_->RecordStandbyPong();
+  }
+  // Makes this standby the client's session, and destroys `previous`.
+  void SwitchFrom(std::unique_ptr<ClientSession> previous, std::string resume_token);
   void RequestKeyframes();
   void UpdatePacingRate();
   // Ends the media and sends `leave`, which needs the session for the link's delay.
   void Leave();
 
  private:
-  // What replaces the client's state at the commit.
-  struct PendingHandover {
-    PositionTracker positions;
-    std::optional<SlotsMessageRecord> slots;
-    // The audio packets in the jitter buffer, which a browser plays after the commit.
-    std::vector<ReceivedFrame> buffered_audio;
-  };
-
-  PositionTracker& GetPositions() { return handover_ ? handover_->positions : client_.positions; }
+  bool IsStandby() const { return standby_record_.has_value(); }
+  ConnectionRecord& GetRecord() {
+    return IsStandby() ? *standby_record_ : client_.history.connections[connection_index_];
+  }
+  TimeDelta GetRoundTrip() const;
   void HandleConnected();
-  void CheckHandover();
-  ConnectionRecord& GetRecord() { return client_.history.connections[connection_index_]; }
   SignallingConnection::Callbacks CreateSignallingCallbacks();
   void HandleJoined(const SignallingConnection::Joined& joined);
   void HandleError(const SignallingConnection::NodeError& error);
@@ -85,20 +88,24 @@ class ClientSession {
 
   const Client client_;
   const Callbacks callbacks_;
-  const uint16_t connection_index_;
+  uint16_t connection_index_;
+  std::optional<ConnectionRecord> standby_record_;
+  const std::string layout_;
   const ClientOffer offer_;
   std::optional<SignallingConnection> signalling_;
   std::unique_ptr<EmulatedSocket> socket_;
   std::unique_ptr<PeerConnection> connection_;
   Timestamp last_pong_time_;
   Timestamp last_frame_time_;
+  bool has_slots_ = false;
   std::optional<SocketAddress> first_standby_;
   std::unique_ptr<EmulatedWebSocket> standby_probe_;
   std::optional<Timestamp> ping_time_;
   std::optional<SessionFailure> failure_;          // Set once the session has failed or left.
   std::optional<Timestamp> silence_failure_time_;  // Set while silence is the only failure.
-  std::optional<PendingHandover> handover_;
-  Timer handover_timer_;
+  boost::json::object switch_state_;
+  std::optional<SwitchTrigger> switch_trigger_;  // Set while the client has a standby.
+  Timer switch_order_timer_;
   Timer liveness_timer_;
   Timer probe_timer_;
   Timer failure_timer_;

@@ -51,6 +51,11 @@ void NodeConnector::StartConnecting(size_t parallel_count) {
   RestartAttempts();
 }
 
+void NodeConnector::StopConnecting() {
+  attempts_.clear();
+  for (Timer* timer : {&preference_timer_, &spare_timer_, &timeout_timer_, &retry_timer_}) timer->Stop();
+}
+
 void NodeConnector::RestartAttempts() {
   attempts_.clear();
   while (attempts_.size() < parallel_count_) StartAttempt(TakeCandidate());

@@ -42,6 +42,7 @@ class NodeConnector {
   // does, it tries the next candidates with the SDK's timeouts and delays. The first candidate has a lead of
   // kFirstStandbyPreference.
   void StartConnecting(size_t parallel_count);
+  void StopConnecting();
 
  private:
   struct Attempt {

@@ -41,15 +41,6 @@ void PositionTracker::ResetTimings() {
   }
 }
 
-void PositionTracker::AdoptConnection(const PositionTracker& other) {
-  ResetTimings();
-  for (const auto& [source_id, other_source] : other.sources_) {
-    Source& source = UpdateSource(source_id);
-    source.timings = other_source.timings;
-    source.last_frame = other_source.last_frame;
-  }
-}
-
 std::optional<FramePosition> PositionTracker::ComputePosition(const Source& source) {
   if (!source.last_frame) return source.earlier_position;
   for (const auto& [slot_time, position] : source.timings | std::views::reverse) {

@@ -21,8 +21,6 @@ class PositionTracker {
   void AddFrame(SourceId source, int track_index, uint32_t rtp_timestamp);
   // Keeps the positions and discards the timings, which are valid for one connection.
   void ResetTimings();
-  // Continues with the connection that `other` has tracked.
-  void AdoptConnection(const PositionTracker& other);
 
   // Returns the position of the last frame from each source.
   std::map<SourceId, FramePosition> GetPositions() const;

@@ -23,11 +23,18 @@ inline constexpr BackoffPolicy kJoinTimeouts{1s, 4s};
 // In units of the node's retry time. It spreads the joins that have waited through an outage.
 inline constexpr int kMaxJoinRetrySpread = 2;
 
+// The delay before a standby connection. The first precedes a new participant's, and the second one that follows a
+// failure: its handshake must not compete with the failover.
+inline constexpr TimeDelta kFirstStandbyDelay = 2s;
+inline constexpr BackoffPolicy kStandbyBackoff{6s, 30s};
+inline constexpr TimeDelta kStandbyTimeout = 8s;
+
 // Why a join or a session has ended.
 struct SessionFailure {
   std::string error_code;   // That of an `error` message, "redirect", or empty.
   TimeDelta retry_after{};  // Positive for a refusal for load, or for the control plane.
   std::string cause;
+  bool is_connection_closed = false;
 };
 
 // The delays and timeouts of one client's reconnects; see docs/integrate/protocol.md. A failover is not

@@ -17,6 +17,10 @@ SyntheticClient::SyntheticClient(const ClientEnvironment& environment, ClientInd
       history_(history),
       link_{{scheduler_, {}}, {scheduler_, {}}},
       media_(environment_, client_index, history, /*uses_sip=*/planned_client_.kind == ClientKind::kRoom),
+      standby_keeper_(environment_, link_,
+                      {.create_session = [this](std::unique_ptr<EmulatedWebSocket> web_socket) { return CreateSession(std::move(web_socket), /*is_standby=*/true); },
+                       .on_readiness_changed = [this] { session_->SetStandby(standby_keeper_.IsReady() ? standby_keeper_.FindSession() : nullptr); },
+                       .on_target_ready = [this] { session_->SendReady(); }}),
       event_timer_(scheduler_, [this] { ApplyEvents(); }),
       keyframe_request_timer_(scheduler_,
                               [this] {
@@ -52,13 +56,19 @@ void SyntheticClient::Retry() {
   was_turned_away ? StartFirstConnection() : StartConnecting(kParallelReconnectCount);
 }
 
-bool SyntheticClient::TryStay() { return session_ && session_->TryRecover(); }
+bool SyntheticClient::TryStay() {
+  if (!session_ || !session_->TryRecover()) return false;
+  has_session_failed_ = false;
+  return true;
+}
 
 void SyntheticClient::Leave() {
   event_timer_.Stop();
   keyframe_request_timer_.Stop();
   retry_timer_.Stop();
+  switch_timer_.Stop();
   connector_.reset();
+  standby_keeper_.Stop();
   if (room_call_) room_call_->Leave();
   if (session_) session_->Leave();
   if (joining_session_) joining_session_->Leave();
@@ -76,6 +86,7 @@ void SyntheticClient::ApplyEvents() {
   scheduler_.SetWallClockOffset(conditions.wall_clock_offset);
   if (session_) session_->UpdatePacingRate();
   if (joining_session_) joining_session_->UpdatePacingRate();
+  if (ClientSession* standby = standby_keeper_.FindSession()) standby->UpdatePacingRate();
   if (room_call_) room_call_->UpdatePacingRate();
   keyframe_request_timer_.Stop();
   if (conditions.keyframe_requests_per_second > 0) {
@@ -114,59 +125,77 @@ void SyntheticClient::DialRoomCall(std::optional<NodeId> node_id) {
 }
 
 void SyntheticClient::SendJoin(std::unique_ptr<EmulatedWebSocket> web_socket) {
-  if (!is_handing_over_ && TryStay()) {
+  if (TryStay()) {
     history_.connections.back().end_time = environment_.clock.GetNow();
     history_.connections.back().end_reason = "the previous node has answered";
     return;
   }
+  // The new generation supersedes the standby's.
+  if (session_) session_->SetStandby(nullptr);
+  standby_keeper_.Stop();
+  joining_session_ = CreateSession(std::move(web_socket), /*is_standby=*/false);
+}
+
+std::unique_ptr<ClientSession> SyntheticClient::CreateSession(std::unique_ptr<EmulatedWebSocket> web_socket, bool is_standby) {
   JoinMessage join = CreateJoinMessage(environment_, client_index_, resume_token_, ++generation_);
-  join.positions = positions_.GetPositions();
-  join.is_handover = is_handing_over_;
-  joining_session_ = std::make_unique<ClientSession>(
-      ClientSession::Client{environment_, history_, link_, media_, positions_, video_handover_},
-      std::move(web_socket), std::move(join), backoff_.GetJoinTimeout(),
+  if (!is_standby) join.positions = positions_.GetPositions();
+  if (is_standby) standby_generation_ = generation_;
+  join.is_standby = is_standby;
+  join.uses_standby = UsesStandby();
+  return std::make_unique<ClientSession>(
+      ClientSession::Client{environment_, history_, link_, media_, positions_},
+      std::move(web_socket), std::move(join), is_standby ? kStandbyTimeout : backoff_.GetJoinTimeout(),
       ClientSession::Callbacks{
           .on_joined = [this] { HandleJoined(); },
           .on_resume_token =
               [this](std::string resume_token, const std::vector<SocketAddress>& standbys) {
                 resume_token_ = std::move(resume_token);
                 connector_->SetStandbys(standbys);
+                standby_keeper_.SetNodes(standbys);
               },
           .on_failed =
               [this, generation = generation_](const SessionFailure& failure) {
-                is_handing_over_ ? HandleHandoverFailure(generation == session_generation_, failure)
-                                 : HandleFailure(failure);
+                generation == standby_generation_ ? standby_keeper_.HandleFailure() : HandleFailure(failure);
               },
-          .on_handover_offered = std::bind_front(&SyntheticClient::StartHandover, this)});
+          .on_handover_offered = std::bind_front(&SyntheticClient::HandleOffer, this),
+          .on_switch_due = [this] { SwitchToStandby(); },
+          .on_standby_connected = [this] { standby_keeper_.HandleConnected(); },
+          .on_standby_pong = [this] { HandleStandbyPong(); }});
 }
 
 void SyntheticClient::HandleJoined() {
   const bool is_resumed = session_ != nullptr;
-  if (is_resumed && is_handing_over_) session_->FlushUplink();
   session_ = std::move(joining_session_);
+  has_session_failed_ = false;
   backoff_.RecordJoin();
-  if (is_resumed && !is_handing_over_) session_->SendPositions();
-  session_generation_ = generation_;
-  is_handing_over_ = false;
-  session_->CommitHandover();
+  if (is_resumed) session_->SendPositions();
+  if (UsesStandby()) standby_keeper_.Start(is_resumed);
 }
 
-void SyntheticClient::StartHandover(const std::vector<SocketAddress>& targets) {
-  if (std::exchange(is_handing_over_, true)) return;
-  connector_->PrependCandidates(targets);
-  StartConnecting(1);
+void SyntheticClient::HandleOffer(const std::vector<SocketAddress>& targets) {
+  if (!UsesStandby()) return connector_->PrependCandidates(targets);
+  if (!targets.empty()) standby_keeper_.MoveTo(targets.front());
 }
 
-// If the new session has failed, the client stays where it is, and the node repeats its offer.
-void SyntheticClient::HandleHandoverFailure(bool has_old_session_failed, const SessionFailure& failure) {
-  if (has_old_session_failed && joining_session_ && joining_session_->IsConnected()) return HandleJoined();
-  is_handing_over_ = false;
-  // After a commit, `video_handover_` still describes that earlier handover.
-  if (video_handover_ && video_handover_->GetNewConnectionIndex() + 1u == history_.connections.size())
-    video_handover_->RestoreOldFrames();
-  joining_session_.reset();
-  video_handover_.reset();
-  if (has_old_session_failed) HandleFailure(failure);
+void SyntheticClient::HandleStandbyPong() {
+  if (has_session_failed_ && !session_->HasRecovered()) return switch_timer_.StartAfter({});
+  session_->HandleStandbyPong();
+}
+
+void SyntheticClient::SwitchToStandby() {
+  if (!standby_keeper_.IsReady()) return;
+  retry_timer_.Stop();
+  connector_->StopConnecting();
+  if (ConnectionRecord& attempt = history_.connections.back(); !attempt.joined_time && !attempt.end_time) {
+    attempt.end_time = environment_.clock.GetNow();
+    attempt.end_reason = "the standby has answered";
+  }
+  standby_generation_ = 0;
+  has_session_failed_ = false;
+  backoff_.RecordJoin();
+  std::unique_ptr<ClientSession> previous = std::exchange(session_, standby_keeper_.TakeSession());
+  session_->SwitchFrom(std::move(previous), resume_token_);
+  standby_keeper_.Start(/*is_resumed=*/true);
 }
 
 // A session fails only once, so a failure while a join is in progress is that of the joining session.
@@ -175,9 +204,17 @@ TimeDelta SyntheticClient::ComputeRetryDelay(const SessionFailure& failure) {
 }
 
 void SyntheticClient::HandleFailure(const SessionFailure& failure) {
+  if (standby_keeper_.IsReady() && failure.is_connection_closed) return SwitchToStandby();
+  // The old connection may still carry media, so the standby must show that it can take over.
+  has_session_failed_ = failure.error_code.empty();
+  if (standby_keeper_.IsReady()) standby_keeper_.FindSession()->SendPing();
   const TimeDelta delay = ComputeRetryDelay(failure);
   joining_session_.reset();
-  if (failure.error_code == "unauthenticated") resume_token_.clear();
+  if (failure.error_code == "unauthenticated") {
+    resume_token_.clear();
+    if (session_) session_->SetStandby(nullptr);
+    standby_keeper_.Stop();
+  }
   if (delay > 0us) return retry_timer_.StartAfter(delay);
   StartConnecting(failure.error_code == "redirect" ? 1 : kParallelReconnectCount);
 }

@@ -8,6 +8,7 @@
 #include "tools/loadgen/node_connector.h"
 #include "tools/loadgen/reconnect_backoff.h"
 #include "tools/loadgen/room_call.h"
+#include "tools/loadgen/standby_keeper.h"
 
 namespace ronde::tools {
 
@@ -45,8 +46,11 @@ class SyntheticClient {
   void SendJoin(std::unique_ptr<EmulatedWebSocket> web_socket);
   void DialRoomCall(std::optional<NodeId> node_id = std::nullopt);
   void HandleJoined();
-  void StartHandover(const std::vector<SocketAddress>& targets);
-  void HandleHandoverFailure(bool has_old_session_failed, const SessionFailure& failure);
+  std::unique_ptr<ClientSession> CreateSession(std::unique_ptr<EmulatedWebSocket> web_socket, bool is_standby);
+  void HandleOffer(const std::vector<SocketAddress>& targets);
+  void HandleStandbyPong();
+  void SwitchToStandby();
+  bool UsesStandby() const { return environment_.plan.workload.cluster.has_client_standby; }
   TimeDelta ComputeRetryDelay(const SessionFailure& failure);
   void HandleFailure(const SessionFailure& failure);
 
@@ -63,9 +67,9 @@ class SyntheticClient {
   std::optional<NodeConnector> connector_;  // Absent after `Leave`.
   std::string resume_token_;
   uint32_t generation_ = 0;
-  std::optional<VideoHandover> video_handover_;
-  bool is_handing_over_ = false;
-  uint32_t session_generation_ = 0;  // Of `session_`.
+  uint32_t standby_generation_ = 0;  // Of the session of `standby_keeper_`.
+  bool has_session_failed_ = false;
+  StandbyKeeper standby_keeper_;
   std::unique_ptr<ClientSession> session_;
   std::unique_ptr<ClientSession> joining_session_;
   std::unique_ptr<RoomCall> room_call_;  // A room has this instead of the connector and the sessions.
@@ -73,6 +77,7 @@ class SyntheticClient {
   Timer event_timer_;
   Timer keyframe_request_timer_;
   Timer retry_timer_;
+  Timer switch_timer_{scheduler_, [this] { SwitchToStandby(); }};
 };
 
 }  // namespace ronde::tools

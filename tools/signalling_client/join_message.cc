@@ -47,6 +47,7 @@ std::string FormatJoinMessage(const JoinMessage& join) {
   json::array& sources = message["sources"].emplace_array();
   for (const DeclaredSource& source : join.sources) sources.emplace_back(DescribeSource(source));
   if (join.allows_redirect) message["allow_redirect"] = true;
+  if (join.uses_standby) message["use_standby"] = true;
   if (join.resume_token.empty()) {
     message["token"] = join.token;
   } else {
@@ -54,8 +55,18 @@ std::string FormatJoinMessage(const JoinMessage& join) {
                          {"generation", join.generation},
                          {"positions", DescribePositions(join.positions)}};
     if (join.is_handover) message["resume"].as_object()["handover"] = true;
+    if (join.is_standby) message["resume"].as_object()["standby"] = true;
   }
   return json::serialize(message);
+}
+
+std::string FormatSwitchMessage(const SwitchMessage& message) {
+  return json::serialize(json::object{{"type", "switch"},
+                                      {"resume_token", message.resume_token},
+                                      {"positions", DescribePositions(message.positions)},
+                                      {"view", json::object{{"layout", message.layout}}},
+                                      {"silence_ms", message.silence / 1ms},
+                                      {"state", message.state}});
 }
 
 std::string FormatPositionsMessage(const ReceivedPositions& positions) {

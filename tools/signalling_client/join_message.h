@@ -24,18 +24,30 @@ struct DeclaredSource {
 // The `join` message of docs/integrate/protocol.md.
 struct JoinMessage {
   std::string token;
-  // Replaces `token` unless it is empty. The next three fields need it.
+  // Replaces `token` unless it is empty. The next four fields need it.
   std::string resume_token;
   uint32_t generation = 1;
   ReceivedPositions positions;
   bool is_handover = false;
+  bool is_standby = false;
   bool allows_redirect = false;
+  bool uses_standby = false;
   std::string layout = "grid";
   std::string sdp;
   std::vector<DeclaredSource> sources;
   boost::json::object other_fields;
 };
 
+// The `switch` message, for sources that are enabled as they were declared.
+struct SwitchMessage {
+  std::string resume_token;
+  ReceivedPositions positions;
+  std::string layout = "grid";
+  TimeDelta silence{};
+  boost::json::object state;  // Of the last `switch_state`.
+};
+
+std::string FormatSwitchMessage(const SwitchMessage& message);
 std::string FormatJoinMessage(const JoinMessage& join);
 std::string FormatPositionsMessage(const ReceivedPositions& positions);
 

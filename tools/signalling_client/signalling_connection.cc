@@ -110,6 +110,10 @@ void SignallingConnection::DispatchMessage(const json::value& message) {
   } else if (type == "layers") {
     Notify(callbacks_.on_layers, RequireValue(ParseSourceKind(GetString(message, "kind")), "kind"),
            json::value_to<std::vector<bool>>(message.at("active")));
+  } else if (type == "switch_state") {
+    Notify(callbacks_.on_switch_state, message.at("state").as_object());
+  } else if (type == "switch") {
+    Notify(callbacks_.on_switch_order);
   } else if (type == "pong") {
     Notify(callbacks_.on_pong);
   }

@@ -56,6 +56,8 @@ class SignallingConnection {
     // For each `call` message. `codec` is empty unless the call asks for one.
     std::function<void(const std::string& codec)> on_camera_codec;
     std::function<void()> on_pong;
+    std::function<void(const boost::json::object& state)> on_switch_state;
+    std::function<void()> on_switch_order;
     // The WebSocket closed, or a message was malformed.
     std::function<void(const std::string& reason)> on_failed;
   };
@@ -67,7 +69,7 @@ class SignallingConnection {
 
   void SendMessage(std::string text) { web_socket_->SendMessage(std::move(text)); }
   void SendPing() { SendMessage(R"({"type":"ping"})"); }
-  void SendCommit() { SendMessage(R"({"type":"commit"})"); }
+  void SendReady() { SendMessage(R"({"type":"ready"})"); }
   void SendPositions(const ReceivedPositions& positions) { SendMessage(FormatPositionsMessage(positions)); }
   // Ends the callbacks. The WebSocket stays open until this object is destroyed.
   void IgnoreEvents() { is_ignoring_events_ = true; }

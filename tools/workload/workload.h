@@ -56,6 +56,7 @@ struct WorkloadCluster {
   double burn_ns_per_pixel = 9.5;
   // Not serialized: no check of a history depends on it.
   WorkloadPlacement placement = WorkloadPlacement::kTogether;
+  bool has_client_standby = true;
   std::optional<int> node_core_count;      // Absent: the nodes share the machine's cores.
   std::optional<DataRate> node_link_rate;  // Limits each node's output.
   WorkloadEncoder encoder = WorkloadEncoder::kSynthetic;

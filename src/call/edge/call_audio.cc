@@ -24,14 +24,13 @@ CallAudio::CallAudio(const EdgeContext& context, CallId call_id, Callbacks callb
       local_selector_(kMaxAudioReceiveSlots) {
   for (size_t slot_count = kMinSelectedSlots; slot_count <= kMaxAudioReceiveSlots; ++slot_count)
     listener_selectors_.emplace_back(slot_count);
-  ApplyState({});
+  ApplyState({}, {});
   if (context.create_speech_sink) speech_sink_ = context.create_speech_sink();
 }
 
-void CallAudio::ApplyState(const CallState& state) {
+void CallAudio::ApplyState(const CallState& state, std::vector<StreamLocation> locations) {
   active_speaker_ = state.active_speaker.value_or(ParticipantId{});
   onset_limiter_.SetActiveSpeaker(active_speaker_);
-  std::vector<StreamLocation> locations = state.ListAudioLocations(call_id_);
   locations.push_back(location_);
   subscriptions_.SetLocations(locations);
   if (speech_sink_) speech_sink_->SetRecording(state.recording_id);

@@ -28,7 +28,8 @@ class CallAudio {
 
   CallAudio(const EdgeContext& context, CallId call_id, Callbacks callbacks);
 
-  void ApplyState(const CallState& state);
+  // `locations` has the audio streams of the call's edges.
+  void ApplyState(const CallState& state, std::vector<StreamLocation> locations);
   // After a change of the settings, drops the mixes' buffers of the speakers that they forbid. Of a speaker
   // that `state` does not list, it drops only the backlog of a stall.
   void ApplySettings(const CallSettings& settings, const CallState& state);

@@ -73,8 +73,13 @@ bool ClientConnection::CanMoveWithoutPause(TimeDelta min_age) const {
 }
 
 void ClientConnection::OfferHandover(const NodeRecord& target, std::string_view reason) {
+  // The two connections of a handover would compete for such a link, which takes longer than a resume.
+  if (!uses_standby_ && session_->GetEgress().IsLinkTooSlowForHandover()) return AdviseReconnect(reason);
   observer_->HandleHandoverOffer(GetSignallingUrl(target), reason);
-  session_->GetEgress().SuspendVideoOnSlowLink();
+  if (!uses_standby_) return;
+  offer_time_ = host_.context.scheduler.GetNow();
+  is_ready_ = false;
+  host_.on_offer_changed();
 }
 
 bool ClientConnection::RenewTokenExpiry() {
@@ -90,14 +95,17 @@ void ClientConnection::RefreshResumeInfo(bool has_membership_changed) {
   const bool is_token_old = RenewTokenExpiry() || token_key_version_ != host_.token_key.GetVersion();
   if (!has_membership_changed && !is_token_old) return;
   const ResumeInfo resume = CreateResumeInfo(admission_, standby_group_, host_.token_key, host_.context);
-  if (!is_token_old && resume.standbys == standbys_) return;
+  if (is_token_old || resume.standbys != standbys_) SendResumeInfo(resume);
+}
+
+void ClientConnection::SendResumeInfo(const ResumeInfo& resume) {
   standbys_ = resume.standbys;
   token_key_version_ = host_.token_key.GetVersion();
   observer_->HandleResumeInfo(resume);
 }
 
 Status ClientConnection::Join(const JoinRequest& join) {
-  if (session_ || is_joining_)
+  if (session_ || standby_ || is_joining_)
     return Error{ErrorCode::kConflict, "this connection has already joined a call"};
   const EdgeContext& context = host_.context;
   if (!context.membership.HasLease()) {
@@ -108,6 +116,7 @@ Status ClientConnection::Join(const JoinRequest& join) {
   Result<Admission> admission = AdmitClient(join, host_.token_key, context);
   if (!admission) return admission.GetError();
   admission_ = *std::move(admission);
+  uses_standby_ = join.uses_standby;
   if (!join.allows_redirect || join.resume || context.placement != PlacementStrategy::kTogether) {
     const NodeId self = context.membership.GetSelf().identity.id;
     if (!context.membership.IsUnschedulable(self)) return AdmitLoad(join);
@@ -140,6 +149,10 @@ void ClientConnection::HandlePlacement(JoinRequest join, const NodeRecord& node)
 // It precedes the parsing of the offer, so that a refusal is cheap.
 Status ClientConnection::AdmitLoad(const JoinRequest& join) {
   OverloadControl& overload = host_.overload;
+  if (join.resume && join.resume->is_standby) {
+    if (overload.HasRoomFor(ClientPriority::kResume) && overload.GetSheddingDepth() == 0) return PrepareSession(join);
+    return Error{ErrorCode::kUnavailable, "this node is overloaded, and accepts no standby connection"};
+  }
   ClientPriority priority = ClientPriority::kNewCall;
   if (join.resume) {
     priority = ClientPriority::kResume;
@@ -156,9 +169,13 @@ Status ClientConnection::AdmitLoad(const JoinRequest& join) {
     return kOk;
   }
   if (Status status = overload.AdmitClient(priority, admission_.call_id); !status) return status;
-  load_registration_ = overload.AddClient(priority, admission_.call_id, EstimateClientWeight(join));
-  join_time_ = host_.context.scheduler.GetNow();
+  RegisterLoad(priority, join);
   return PrepareSession(join);
+}
+
+void ClientConnection::RegisterLoad(ClientPriority priority, const JoinRequest& join) {
+  load_registration_ = host_.overload.AddClient(priority, admission_.call_id, EstimateClientWeight(join));
+  join_time_ = host_.context.scheduler.GetNow();
 }
 
 Status ClientConnection::PrepareSession(const JoinRequest& join) {
@@ -171,6 +188,7 @@ Status ClientConnection::PrepareSession(const JoinRequest& join) {
     if (!track_index) return track_index.GetError();
     offer.track_indexes.push_back(*track_index);
   }
+  if (join.resume && join.resume->is_standby) return StartStandby(join, std::move(offer));
   if (join.resume && !join.resume->is_handover) return StartSession(join, std::move(offer));
   is_joining_ = true;
   if (join.resume) {
@@ -207,31 +225,23 @@ Status ClientConnection::PrepareSession(const JoinRequest& join) {
 
 Status ClientConnection::StartSession(const JoinRequest& join, PreparedOffer offer) {
   const EdgeContext& context = host_.context;
-  standby_group_ = SelectStandbyGroup(context.membership, admission_.call_id,
-                                      host_.get_call(admission_.call_id).CountMembers());
-
   EdgeCall& call = host_.get_call(admission_.call_id);
   if (const std::optional<DepartureReason> reason = call.FindEviction(admission_.participant)) {
     Evict(*reason);
     return kOk;
   }
   std::string answer_sdp = std::move(offer.offer.answer_sdp);
-  if (Status status = CreateSession(join, std::move(offer), call); !status) return status;
-
+  if (Status status = EnterCall(CreateSession(join, std::move(offer.offer), call), join, offer.track_indexes); !status) {
+    media_connection_.reset();
+    return status;
+  }
   RenewTokenExpiry();
-  const ResumeInfo resume = CreateResumeInfo(admission_, standby_group_, host_.token_key, context);
-  standbys_ = resume.standbys;
-  token_key_version_ = host_.token_key.GetVersion();
-  observer_->HandleJoined({admission_, std::move(answer_sdp), resume,
-                           CreateIceServers(host_.turn, std::to_string(ToInteger(admission_.participant.id)),
-                                            context.scheduler.GetWallTime())});
+  SendJoined(std::move(answer_sdp));
   if (!session_->IsHandoverPending()) join_timer_.Stop();
-  session_->GetEgress().ObserveCompositeTime(std::bind_front(&ClientConnection::HandleCompositeTime, this));
   if (join.resume) {
     AdvancePositions(join.resume->positions);
     // Until `positions` or `commit` shows that the client has left its previous connection.
     session_->GetEgress().SetMinReplayTime(Timestamp::max());
-    if (session_->IsHandoverPending()) session_->GetEgress().SetHandoverEndTime(Timestamp::max());
   }
   session_->Start();
   session_->GetEgress().SetView(join.view);
@@ -241,21 +251,31 @@ Status ClientConnection::StartSession(const JoinRequest& join, PreparedOffer off
   return kOk;
 }
 
-Status ClientConnection::CreateSession(const JoinRequest& join, PreparedOffer offer, EdgeCall& call) {
-  offer.offer.session.exchanges_close_alerts = !join.has_signalling_connection;
+void ClientConnection::SendJoined(std::string answer_sdp) {
+  const EdgeContext& context = host_.context;
+  const ResumeInfo resume = CreateResumeInfo(admission_, standby_group_, host_.token_key, context);
+  standbys_ = resume.standbys;
+  token_key_version_ = host_.token_key.GetVersion();
+  observer_->HandleJoined({admission_, std::move(answer_sdp), resume,
+                           CreateIceServers(host_.turn, std::to_string(ToInteger(admission_.participant.id)),
+                                            context.scheduler.GetWallTime())});
+}
+
+std::unique_ptr<ParticipantSession> ClientConnection::CreateSession(const JoinRequest& join, AnsweredOffer offer, EdgeCall& call) {
+  offer.session.exchanges_close_alerts = !join.has_signalling_connection;
   const auto handle_superseded = [this] {
     CloseWithError(
         {ErrorCode::kConflict,
          "the participant has left the call, or another connection of it or of its identity has joined"});
   };
-  session_ = std::make_unique<ParticipantSession>(
+  auto owned_session = std::make_unique<ParticipantSession>(
       host_.context, call, admission_.participant, *observer_,
       ParticipantSession::Callbacks{handle_superseded, std::bind_front(&ClientConnection::Evict, this),
-                                    [this] { RefreshResumeInfo(false); }});
+                                    [this] { RefreshResumeInfo(false); }, [this] { SendSwitchState(); }});
   // The callbacks hold the session's address, so that a frame causes no cache miss on this object.
-  ParticipantSession* session = session_.get();
+  ParticipantSession* session = owned_session.get();
   media_connection_ = host_.transport.CreateConnection(
-      std::move(offer.offer),
+      std::move(offer),
       {.on_connected = [session] { session->HandleConnected(); },
        .on_closed =
            [this](const Error& cause) {
@@ -264,24 +284,28 @@ Status ClientConnection::CreateSession(const JoinRequest& join, PreparedOffer of
        .on_frame = [session](const ReceivedFrame& received) { session->HandleFrame(received); },
        .on_keyframe_needed = std::bind_front(&ParticipantSession::HandleKeyframeNeeded, session),
        .on_keyframe_requested = [session](int track_index,
-                                          int) { session->GetEgress().HandleKeyframeRequest(track_index); },
-       .on_estimate_changed = [session](DataRate) { session->GetEgress().HandleEstimateChange(); }});
-  if (const Status status = session->EnterCall(*media_connection_, join.resume && join.resume->is_handover);
-      !status) {
-    session_.reset();
-    media_connection_.reset();
-    return status.GetError();
-  }
-  for (size_t index = 0; index < offer.track_indexes.size(); ++index) {
+                                          int) { session->HandleKeyframeRequest(track_index); },
+       .on_estimate_changed = [session](DataRate) { session->HandleEstimateChange(); }});
+  return owned_session;
+}
+
+Status ClientConnection::EnterCall(std::unique_ptr<ParticipantSession> session, const JoinRequest& join, std::span<const int> track_indexes) {
+  standby_group_ = SelectStandbyGroup(host_.context.membership, admission_.call_id,
+                                      host_.get_call(admission_.call_id).CountMembers());
+  if (Status status = session->EnterCall(*media_connection_, join.resume && join.resume->is_handover); !status)
+    return status;
+  session_ = std::move(session);
+  session_->GetEgress().ObserveCompositeTime(std::bind_front(&ClientConnection::HandleCompositeTime, this));
+  for (size_t index = 0; index < track_indexes.size(); ++index) {
     const SourceDeclaration& source = join.sources[index];
-    const int track_index = offer.track_indexes[index];
+    const int track_index = track_indexes[index];
     if (source.kind == SourceKind::kMicrophone) {
-      session->AddMicrophone(track_index, source.is_enabled);
+      session_->AddMicrophone(track_index, source.is_enabled);
       continue;
     }
     const Codec codec = media_connection_->GetParameters().tracks[track_index].formats.front().codec;
     VideoIngress& ingress =
-        session->AddVideoSource(track_index, source.kind, codec, source.formats, source.is_enabled);
+        session_->AddVideoSource(track_index, source.kind, codec, source.formats, source.is_enabled);
     if (source.is_measured) ingress.MeasureFormats();
   }
   return kOk;
@@ -295,8 +319,6 @@ void ClientConnection::ReportPositions(const SourcePositions& positions) {
 
 void ClientConnection::CommitHandover() {
   join_timer_.Stop();
-  if (session_->IsHandoverPending())
-    session_->GetEgress().SetHandoverEndTime(host_.context.scheduler.GetNow());
   session_->CommitHandover();
   session_->GetEgress().SetMinReplayTime(host_.context.scheduler.GetNow());
 }

@@ -21,6 +21,8 @@ class ClientConnection {
     TurnConfig turn;
     std::function<EdgeCall&(const CallId&)> get_call;
     std::function<bool(const CallId&)> has_members;
+    // Runs when a connection gets an offer time, and when it becomes ready.
+    std::function<void()> on_offer_changed;
   };
 
   // Returns the protocol's side of a connection, which the connection owns.
@@ -39,6 +41,13 @@ class ClientConnection {
   ParticipantSession* FindSession() { return session_.get(); }
   const Admission* FindAdmission() const { return session_ ? &admission_ : nullptr; }
 
+  // Whether the client has joined as a standby, and has not switched to this connection yet.
+  bool IsStandby() const { return standby_ != nullptr; }
+  // Fails if this node could not take the standby's client over now.
+  Status CheckStandby() const;
+  // Needs a standby, which becomes the session. After an error, the connection must be closed.
+  Status ActivateStandby(const SwitchRequest& request);
+
   // These five need a session. `ReportPositions` and `CommitHandover` also show that the client has left its
   // previous connection.
   void ReportPositions(const SourcePositions& positions);
@@ -46,6 +55,14 @@ class ClientConnection {
   Status SetSourceEnabled(SourceKind kind, bool is_enabled);
   void SetRecording(bool is_enabled, const std::function<void(const Status&)>& callback);
   void OfferHandover(const NodeRecord& target, std::string_view reason = "node_draining");
+  // A client that uses a standby answers an offer once it has one at the target, and then waits for the order.
+  void MarkAsReady();
+  // Empty unless such a client has an offer that no order has followed.
+  std::optional<Timestamp> GetOfferTime() const { return offer_time_; }
+  bool IsReady() const { return is_ready_; }
+  void OrderSwitch();
+  // Tells a client that uses a standby its downlink's rate, if that has changed.
+  void RefreshSwitchState();
   bool IsHandoverPending() const { return session_ && session_->IsHandoverPending(); }
   // Whether the client has been here for `min_age`, and its link can carry its video twice.
   bool CanMoveWithoutPause(TimeDelta min_age) const;
@@ -67,13 +84,28 @@ class ClientConnection {
     std::vector<int> track_indexes;  // Of the join's sources.
   };
 
+  // An idle connection. Its session has not entered the call.
+  struct Standby {
+    JoinRequest join;  // Without the offer.
+    std::vector<int> track_indexes;
+    std::unique_ptr<ParticipantSession> session;
+    Registration registration;
+  };
+
   void HandlePlacement(JoinRequest join, const NodeRecord& node);
   Status AdmitLoad(const JoinRequest& join);
   // Answers the offer, and has a new participant's join committed.
   Status PrepareSession(const JoinRequest& join);
   Status StartSession(const JoinRequest& join, PreparedOffer offer);
-  // Creates the media connection and the session.
-  Status CreateSession(const JoinRequest& join, PreparedOffer offer, EdgeCall& call);
+  Status StartStandby(JoinRequest join, PreparedOffer offer);
+  // Creates the media connection, and returns a session for it that has not entered the call.
+  std::unique_ptr<ParticipantSession> CreateSession(const JoinRequest& join, AnsweredOffer offer, EdgeCall& call);
+  // Makes `session` this connection's, with the sources of `join`.
+  Status EnterCall(std::unique_ptr<ParticipantSession> session, const JoinRequest& join, std::span<const int> track_indexes);
+  void SendJoined(std::string answer_sdp);
+  void SendResumeInfo(const ResumeInfo& resume);
+  void SendSwitchState();
+  void RegisterLoad(ClientPriority priority, const JoinRequest& join);
   // Extends the client's access if it is due and the session allows it. Returns whether it did.
   bool RenewTokenExpiry();
   void AdvancePositions(const SourcePositions& positions);
@@ -91,12 +123,17 @@ class ClientConnection {
   std::string standby_group_;
   std::vector<std::string> standbys_;
   uint32_t token_key_version_ = 0;
+  bool uses_standby_ = false;
+  bool is_ready_ = false;
+  std::optional<Timestamp> offer_time_;
+  std::optional<DataRate> announced_downlink_rate_;
   Timer join_timer_;
   Timer close_timer_;
-  // Each of these three outlives the next.
+  // Each of these four outlives the next.
   const std::unique_ptr<ClientObserver> observer_;
   std::unique_ptr<MediaConnection> media_connection_;
   std::unique_ptr<ParticipantSession> session_;
+  std::unique_ptr<Standby> standby_;
   CallbackGuard guard_;
 };
 

@@ -22,6 +22,9 @@ class ClientObserver : public ParticipantObserver {
   virtual void HandleResumeInfo(const ResumeInfo& /*resume*/) {}
   virtual void HandleReconnectAdvice(std::string_view /*reason*/) {}
   virtual void HandleHandoverOffer(std::string_view /*url*/, std::string_view /*reason*/) {}
+  // These two are only for a join with `uses_standby`.
+  virtual void HandleSwitchState(const SwitchState& /*state*/) {}
+  virtual void HandleSwitchOrder() {}
 
   // The connection closes after each of these.
   virtual void HandleFailure(const Error& error) = 0;

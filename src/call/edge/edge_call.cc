@@ -53,12 +53,21 @@ bool EdgeCall::AddMember(const Participant& participant, Member& member, bool is
            .member = &member,
            .entry_time = context_.scheduler.GetNow(),
            .is_handover_pending = is_handover};
+  if (participants_.size() == 1) UpdateAudio();
   if (participants_.size() > max_participant_count_) {
     replay_allowance_ = std::min(replay_allowance_ + kReplayAllowancePerParticipant, kMaxReplayAllowance);
     ++max_participant_count_;
   }
   if (FindEviction(participant)) settings_timer_.StartAfter({});
   if (!is_handover) AdmitIfListed(local);
+  if (const auto standby = standbys_.find(participant.id);
+      standby != standbys_.end() && standby->second.participant.generation == participant.generation &&
+      !is_handover) {
+    local.was_standby = true;
+    local.is_accepted = standby->second.is_accepted && controller_link_.IsTracked();
+    local.is_admitted |= local.is_accepted;
+    standbys_.erase(standby);
+  }
   if (participant.IsResumed()) AddTimelineEvent(TimelineEventType::kParticipantResumed, participant.id, {});
   controller_link_.ScheduleReport();
   return true;
@@ -71,6 +80,59 @@ void EdgeCall::CommitHandover(const Participant& participant) {
     if (local->is_admitted && local->member != nullptr) local->member->HandleAdmission();
   }
   controller_link_.ScheduleReport();
+}
+
+Registration EdgeCall::AddStandby(const Participant& participant, std::function<void()> on_refused) {
+  if (const auto other = standbys_.find(participant.id); other != standbys_.end()) {
+    if (other->second.participant.generation >= participant.generation) {
+      on_refused();
+      return {};
+    }
+    RefuseStandby(participant.id, other->second.participant.generation);
+  }
+  standbys_[participant.id] = {participant, std::move(on_refused)};
+  if (FindEviction(participant)) settings_timer_.StartAfter({});
+  controller_link_.ScheduleReport();
+  return Registration([this, participant_id = participant.id, generation = participant.generation] {
+    const auto standby = standbys_.find(participant_id);
+    if (standby == standbys_.end() || standby->second.participant.generation != generation) return;
+    standbys_.erase(standby);
+    if (standbys_.empty()) controller_link_.ScheduleReport();
+  });
+}
+
+void EdgeCall::RefuseStandby(ParticipantId participant_id, uint32_t generation) {
+  const auto standby = standbys_.find(participant_id);
+  if (standby == standbys_.end() || standby->second.participant.generation != generation) return;
+  controller_link_.ScheduleReport();
+  standbys_.extract(standby).mapped().on_refused();
+}
+
+void EdgeCall::HandleSwitchNotice(const Participant& participant) {
+  if (switched_senders_.AddSender(participant, GetState(), context_.scheduler.GetNow()))
+    switch_timer_.StartAfter({});
+}
+
+void EdgeCall::ApplySwitch() {
+  UpdateAudio();
+  if (UpdateSources()) NotifyMediaChange();
+}
+
+// Standby connections receive no audio.
+void EdgeCall::UpdateAudio() {
+  if (HasOnlyStandbys()) return audio_.ApplyState({}, {});
+  audio_.ApplyState(GetState(), switched_senders_.ListAudioLocations(GetState(), call_id_));
+}
+
+bool EdgeCall::UpdateSources() {
+  const std::vector<VideoSource> previous = std::exchange(sources_, switched_senders_.ListSources(GetState()));
+  return previous != sources_;
+}
+
+void EdgeCall::NotifyMediaChange() {
+  for (const auto& [participant_id, local] : participants_) {
+    if (local.member != nullptr) local.member->HandleMediaChange();
+  }
 }
 
 // Any other resume waits for the controller, which alone knows whether its session is open. The client's ICE
@@ -87,6 +149,8 @@ void EdgeCall::AdmitIfListed(LocalParticipant& local) {
 
 void EdgeCall::HandleAcceptance(const ConnectionGenerations& generations) {
   for (const auto& [participant_id, generation] : generations) {
+    if (const auto standby = standbys_.find(participant_id); standby != standbys_.end())
+      standby->second.is_accepted |= standby->second.participant.generation == generation;
     LocalParticipant* local = FindGeneration(participant_id, generation);
     if (local == nullptr || local->is_accepted || local->is_superseded || FindEviction(local->participant))
       continue;
@@ -122,6 +186,15 @@ void EdgeCall::UpdateMember(const Participant& participant) {
   if (local == nullptr) return;
   local->participant = participant;
   controller_link_.ScheduleReport();
+  if (!local->was_standby || !IsAdmitted(participant) ||
+      !switched_senders_.AddSender(participant, GetState(), context_.scheduler.GetNow()))
+    return;
+  switch_timer_.StartAfter({});
+  std::vector<NodeId> other_edges;
+  for (const NodeIdentity& node : GetState().edge_nodes) {
+    if (node != participant.edge_node) other_edges.push_back(node.id);
+  }
+  context_.messenger.SendToMany(other_edges, SwitchNotice{call_id_, participant});
 }
 
 void EdgeCall::RemoveMember(const Participant& participant, bool has_left,
@@ -154,6 +227,10 @@ std::set<SourceKind> EdgeCall::GetMutedKinds(const Participant& participant) con
 
 void EdgeCall::ApplySettings() {
   audio_.ApplySettings(controller_link_.GetSettings(), GetState());
+  for (auto entry = standbys_.begin(); entry != standbys_.end();) {
+    const Participant& participant = (entry++)->second.participant;
+    if (FindEviction(participant)) RefuseStandby(participant.id, participant.generation);
+  }
   for (auto entry = participants_.begin(); entry != participants_.end();) {
     Member* member = entry->second.member;
     if (const std::optional<DepartureReason> reason = FindEviction(entry->second.participant)) {
@@ -234,6 +311,7 @@ std::vector<SlotDescription> EdgeCall::ListLocalSlots() const {
 }
 
 void EdgeCall::RemoveSuperseded(ParticipantId participant_id, uint32_t generation) {
+  RefuseStandby(participant_id, generation);
   LocalParticipant* local = FindGeneration(participant_id, generation);
   if (local == nullptr) return;
   local->is_superseded = true;
@@ -304,7 +382,7 @@ void EdgeCall::DeliverData(const DataMessage& message) {
 
 void EdgeCall::FillReport(EdgeReport& report) {
   pause_detector_.RecordActivity(report.send_time);
-  std::erase_if(participants_, [&](const auto& entry) {
+  const size_t expired_count = std::erase_if(participants_, [&](const auto& entry) {
     const LocalParticipant& local = entry.second;
     if (local.member != nullptr || local.expiry_time > report.send_time) return false;
     // A successor of the controller could otherwise only guess the time.
@@ -313,6 +391,9 @@ void EdgeCall::FillReport(EdgeReport& report) {
                                     report.send_time - *local.loss_time);
     return true;
   });
+  if (expired_count > 0 && HasOnlyStandbys()) UpdateAudio();
+  for (const auto& [participant_id, standby] : standbys_)
+    report.pending_handovers.emplace_back(participant_id, standby.participant.generation);
   for (const auto& [participant_id, local] : participants_) {
     if (local.is_handover_pending) {
       report.pending_handovers.emplace_back(participant_id, local.participant.generation);
@@ -331,10 +412,12 @@ void EdgeCall::FillReport(EdgeReport& report) {
 
 void EdgeCall::HandleStateChange(const CallState& previous_state) {
   const CallState& state = controller_link_.GetState();
-  audio_.ApplyState(state);
+  switched_senders_.RemoveOutdatedSenders(state, context_.scheduler.GetNow());
+  UpdateAudio();
   // The participant of a pending handover may have entered or left the roster.
   if (state.participant_count != previous_state.participant_count &&
-      std::ranges::any_of(participants_, [](const auto& entry) { return entry.second.is_handover_pending; }))
+      (!standbys_.empty() ||
+       std::ranges::any_of(participants_, [](const auto& entry) { return entry.second.is_handover_pending; })))
     controller_link_.ScheduleReport();
 
   const bool has_media_changed =
@@ -352,11 +435,7 @@ void EdgeCall::HandleStateChange(const CallState& previous_state) {
         context_.scheduler.GetNow() +
         std::min(kCountDelayPerParticipant * state.participant_count, kMaxCountDelay));
   }
-  if (!has_media_changed) return;
-  sources_ = state.ListSources();
-  for (const auto& [participant_id, local] : participants_) {
-    if (local.member != nullptr) local.member->HandleMediaChange();
-  }
+  if (UpdateSources() || has_media_changed) NotifyMediaChange();
 }
 
 void EdgeCall::BroadcastOverview() {

@@ -8,6 +8,7 @@
 #include "call/edge/participant_observer.h"
 #include "call/edge/shown_tiles.h"
 #include "call/edge/stream_prefetcher.h"
+#include "call/edge/switched_senders.h"
 #include "call/protocol/call_timeline.h"
 #include "call/protocol/controller_link.h"
 #include "call/protocol/data_message.h"
@@ -54,6 +55,11 @@ class EdgeCall {
   // connection, which it replaces by `CommitHandover`.
   bool AddMember(const Participant& participant, Member& member, bool is_handover = false);
   void CommitHandover(const Participant& participant);
+  // Has the controller accept an idle connection in advance, and keeps this node's state and settings current
+  // for it. `AddMember` with the same generation then admits it without the controller. `on_refused` may run
+  // once, and must not destroy the result.
+  Registration AddStandby(const Participant& participant, std::function<void()> on_refused);
+  void HandleSwitchNotice(const Participant& participant);
   // Both do nothing if the participant's generation was superseded.
   void UpdateMember(const Participant& participant);
   // A participant who has not left stays in the call for `kResumeGracePeriod`.
@@ -114,13 +120,14 @@ class EdgeCall {
   const std::shared_ptr<const CompositeFrameTiles>& GetTiles(const FramePointer& composite_frame);
 
   size_t CountMembers() const;
+  bool HasOnlyStandbys() const { return participants_.empty() && !standbys_.empty(); }
   bool HasPendingJoins() const { return session_link_.HasJoins(); }
   // See `QueryOrphanedCallRequest`.
   bool IsOrphaned() const;
   size_t CountSenders() const;
   // True once nothing is left to serve or to report.
   bool IsIdle() const {
-    return participants_.empty() && controller_link_.IsSynchronized() && session_link_.IsIdle();
+    return participants_.empty() && standbys_.empty() && controller_link_.IsSynchronized() && session_link_.IsIdle();
   }
   // A session can outlive its participant's removal, so it holds a reference until it is destroyed.
   std::shared_ptr<const void> AcquireReference() const { return reference_; }
@@ -137,6 +144,12 @@ class EdgeCall {
     bool is_handover_pending = false;
     bool is_accepted = false;  // By the controller.
     bool is_admitted = false;
+    bool was_standby = false;
+  };
+  struct Standby {
+    Participant participant;
+    std::function<void()> on_refused;
+    bool is_accepted = false;  // By the controller.
   };
 
   LocalParticipant* FindGeneration(ParticipantId participant_id, uint32_t generation);
@@ -147,6 +160,12 @@ class EdgeCall {
   void DeliverData(const DataMessage& message);
   void FillReport(EdgeReport& report);
   void HandleStateChange(const CallState& previous_state);
+  void UpdateAudio();
+  // Returns true if the sources have changed.
+  bool UpdateSources();
+  void NotifyMediaChange();
+  void ApplySwitch();
+  void RefuseStandby(ParticipantId participant_id, uint32_t generation);
   void RemoveSuperseded(ParticipantId participant_id, uint32_t generation);
   void ApplySettings();
   void HandleAcknowledgement();
@@ -157,6 +176,8 @@ class EdgeCall {
   const EdgeContext& context_;
   const CallId call_id_;
   std::map<ParticipantId, LocalParticipant> participants_;
+  std::map<ParticipantId, Standby> standbys_;
+  SwitchedSenders switched_senders_;
   std::map<RenditionKey, int> rendition_demand_counts_;
   int h264_demand_count_ = 0;
   // How often each was added.
@@ -177,6 +198,7 @@ class EdgeCall {
   std::optional<Broadcast<ParticipantList>> participant_list_;
   Timer overview_timer_;
   Timer settings_timer_;
+  Timer switch_timer_{context_.scheduler, [this] { ApplySwitch(); }};
   std::vector<DataMessage> held_messages_;
   std::vector<SourceId> late_tiles_;
   Timestamp next_sample_time_;

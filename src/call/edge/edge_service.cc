@@ -8,6 +8,10 @@ namespace {
 
 constexpr TimeDelta kMaintenanceInterval = 500ms;
 constexpr TimeDelta kIsolationCheckInterval = 20ms;
+// Bounds the rate at which all connections are visited.
+constexpr TimeDelta kSwitchOrderDelay = 20ms;
+// The clients of a call wait this long after its last offer for one that is not ready.
+constexpr TimeDelta kReadyTimeout = 2s;
 
 bool CanErase(const EdgeCall& call) { return call.IsIdle() && !call.IsReferenced(); }
 
@@ -22,10 +26,16 @@ EdgeService::EdgeService(const EdgeContext& context, OverloadControl& overload, 
             std::move(token_key),
             std::move(turn),
             std::bind_front(&EdgeService::GetCall, this),
-            std::bind_front(&EdgeService::HasMembers, this)},
+            std::bind_front(&EdgeService::HasMembers, this),
+            [this] { switch_timer_.StartNoLaterThan(context_.scheduler.GetNow() + kSwitchOrderDelay); }},
       call_migrator_(context_, overload, calls_, connections_),
       maintenance_timer_(context.scheduler, [this] { RunMaintenance(); }),
       isolation_timer_(context.scheduler, [this] { CheckIsolation(); }),
+      switch_handler_(context.messenger.RegisterHandler<SwitchNotice>(
+          [this](const MessageSender&, const SwitchNotice& notice) {
+            const auto call = calls_.find(notice.call_id);
+            if (call != calls_.end()) call->second.HandleSwitchNotice(notice.participant);
+          })),
       state_handler_(context.messenger.RegisterHandler<CallStateUpdate>(
           [this](const MessageSender&, CallStateUpdate update) {
             const auto call = calls_.find(update.call_id);
@@ -50,7 +60,7 @@ EdgeService::EdgeService(const EdgeContext& context, OverloadControl& overload, 
       presence_handler_(context.messenger.RegisterRequestHandler<RecordedPresenceRequest>(
           [this](const MessageSender&, const RecordedPresenceRequest& request, const auto& responder) {
             responder(
-                GetCalls().contains(request.call_id) &&
+                GetCalls().contains(request.call_id) && !GetCall(request.call_id).HasOnlyStandbys() &&
                 GetCall(request.call_id).GetControllerLink().HasRecordedParticipants(request.recording_id));
           })),
       orphaned_call_handler_(context.messenger.RegisterRequestHandler<QueryOrphanedCallRequest>(
@@ -132,11 +142,36 @@ void EdgeService::CheckIsolation() {
   for (auto& [connection_id, connection] : connections_) connection.AdviseReconnect("node_cut_off");
 }
 
+// The clients of a call switch together, so that each sender's first keyframe serves all its viewers.
+void EdgeService::OrderSwitches() {
+  struct MovingCall {
+    std::vector<ClientConnection*> connections;
+    Timestamp last_offer_time = Timestamp::min();
+  };
+  std::map<std::string_view, MovingCall> calls;
+  for (auto& [connection_id, connection] : connections_) {
+    if (!connection.GetOfferTime()) continue;
+    MovingCall& call = calls[connection.FindAdmission()->call_id];
+    call.connections.push_back(&connection);
+    call.last_offer_time = std::max(call.last_offer_time, *connection.GetOfferTime());
+  }
+  for (const auto& [call_id, call] : calls) {
+    const Timestamp deadline = call.last_offer_time + kReadyTimeout;
+    if (context_.scheduler.GetNow() < deadline && !std::ranges::all_of(call.connections, &ClientConnection::IsReady)) {
+      switch_timer_.StartNoLaterThan(deadline);
+      continue;
+    }
+    for (ClientConnection* connection : call.connections) connection->OrderSwitch();
+  }
+}
+
 void EdgeService::RunMaintenance() {
   std::erase_if(calls_, [](const auto& entry) { return CanErase(entry.second); });
   for (auto& [call_id, call] : calls_) call.SampleQuality();
-  for (auto& [connection_id, connection] : connections_)
+  for (auto& [connection_id, connection] : connections_) {
     connection.RefreshResumeInfo(has_membership_changed_);
+    connection.RefreshSwitchState();
+  }
   has_membership_changed_ = false;
   context_.membership.SetLocalParticipantCount(static_cast<int>(CountParticipants()));
 }

@@ -30,6 +30,7 @@ class EdgeService {
   bool HasMembers(const CallId& call_id) const;
   bool HasReportedAllCalls(NodeId controller_id);
   void CheckIsolation();
+  void OrderSwitches();
   void ShedVideo();
   void RunMaintenance();
 
@@ -43,6 +44,8 @@ class EdgeService {
   CallMigrator call_migrator_;
   Timer maintenance_timer_;
   Timer isolation_timer_;
+  Timer switch_timer_{context_.scheduler, [this] { OrderSwitches(); }};
+  Registration switch_handler_;
   Registration state_handler_;
   Registration data_handler_;
   Registration description_handler_;

@@ -33,6 +33,8 @@ struct ResumeRequest {
   SourcePositions positions;
   // The previous connection remains the participant's until `commit`.
   bool is_handover = false;
+  // The connection stays idle until `switch`.
+  bool is_standby = false;
 };
 
 struct JoinRequest {
@@ -44,8 +46,34 @@ struct JoinRequest {
   bool has_video_orientation = false;
   bool needs_participant_list = false;
   bool allows_redirect = false;
+  // The client understands `switch_state` and `switch`.
+  bool uses_standby = false;
   bool has_signalling_connection = true;
   std::optional<JoinSequence> sequence;  // Only with `token`.
+};
+
+// What a client carries from its node to its standby, which would otherwise have to measure or assume it.
+struct SwitchState {
+  struct KeyframeRequest {
+    SourceKind kind = SourceKind::kCamera;
+    int layer_index = 0;
+    WallTime time;
+  };
+
+  std::optional<DataRate> downlink_rate;
+  // Those that still limit the next one. The requests of each layer are in order of time.
+  std::vector<KeyframeRequest> keyframe_requests;
+};
+
+// Makes a standby connection the participant's.
+struct SwitchRequest {
+  std::string resume_token;  // The client's latest.
+  SourcePositions positions;
+  View view;
+  std::map<SourceKind, bool> enabled_sources;
+  // The time since the previous connection delivered anything.
+  TimeDelta silence{};
+  SwitchState state;
 };
 
 }  // namespace ronde

@@ -27,8 +27,7 @@ ParticipantSession::ParticipantSession(const EdgeContext& context, EdgeCall& cal
       call_(call),
       participant_(std::move(participant)),
       observer_(observer),
-      callbacks_(std::move(callbacks)),
-      muted_kinds_(call.GetMutedKinds(participant_)) {}
+      callbacks_(std::move(callbacks)) {}
 
 ParticipantSession::~ParticipantSession() {
   if (!is_member_) return;
@@ -53,6 +52,7 @@ void ParticipantSession::ReportQuality() {
 
 Status ParticipantSession::EnterCall(MediaConnection& connection, bool is_handover) {
   connection_ = &connection;
+  muted_kinds_ = call_.GetMutedKinds(participant_);
   is_handover_pending_ = is_handover;
   egress_ = std::make_unique<VideoEgress>(context_, call_, participant_.id, connection, observer_);
   egress_->SetBlocked(true);
@@ -82,7 +82,23 @@ VideoIngress& ParticipantSession::AddVideoSource(int track_index, SourceKind kin
   source.video_ingress = std::make_unique<VideoIngress>(context_, std::move(video), *connection_, track_index,
                                                         observer_, [this] { AnnounceSources(); });
   source.video_ingress->SetMicrophoneClock([this] { return last_audio_time_; });
+  source.video_ingress->SetRequestObserver(callbacks_.on_keyframe_request_sent);
   return *source.video_ingress;
+}
+
+void ParticipantSession::ContinueAfterSwitch(const SwitchState& state) {
+  egress_->ContinueAfterSwitch(state.downlink_rate);
+  for (const auto& [track_index, source] : sources_by_track_) {
+    if (source.video_ingress) source.video_ingress->ContinueAfterSwitch(state);
+  }
+}
+
+SwitchState ParticipantSession::GetSwitchState() const {
+  SwitchState state{egress_->FindMeasuredRate()};
+  for (const auto& [track_index, source] : sources_by_track_) {
+    if (source.video_ingress) source.video_ingress->FillSwitchState(state);
+  }
+  return state;
 }
 
 void ParticipantSession::Start() {
@@ -258,6 +274,7 @@ void ParticipantSession::StartIngress() {
 }
 
 void ParticipantSession::HandleConnected() {
+  if (!egress_) return;
   if (!is_handover_pending_) StartIngress();
   is_connected_ = true;
   StartAudioEgress();

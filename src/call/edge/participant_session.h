@@ -26,6 +26,8 @@ class ParticipantSession final : private EdgeCall::Member {
     std::function<void(DepartureReason)> on_evicted;
     // See `EdgeCall::IsAdmitted`. Runs before the observer hears of the call.
     std::function<void()> on_admitted = [] {};
+    // A source was asked for a keyframe.
+    std::function<void()> on_keyframe_request_sent;
   };
 
   // `observer` must outlive the session.
@@ -41,6 +43,9 @@ class ParticipantSession final : private EdgeCall::Member {
   // `formats` has the smallest layer first.
   VideoIngress& AddVideoSource(int track_index, SourceKind kind, Codec codec,
                                std::span<const VideoFormat> formats, bool is_enabled);
+  // Call before `Start` if the connection was a standby.
+  void ContinueAfterSwitch(const SwitchState& state);
+  SwitchState GetSwitchState() const;
   // Tells the observer the call's current state, once the participant is admitted.
   void Start();
 
@@ -68,8 +73,14 @@ class ParticipantSession final : private EdgeCall::Member {
   void PublishData(DataMessage message, const std::function<void(const Status&)>& callback);
   void SetRecording(bool is_enabled, const std::function<void(const Status&)>& callback);
 
-  // The events of the connection.
+  // The events of the connection. Before `EnterCall`, they have no effect.
   void HandleConnected();
+  void HandleKeyframeRequest(int track_index) {
+    if (egress_) egress_->HandleKeyframeRequest(track_index);
+  }
+  void HandleEstimateChange() {
+    if (egress_) egress_->HandleEstimateChange();
+  }
   void HandleFrame(const ReceivedFrame& received);
   void HandleKeyframeNeeded(int track_index, int layer_index);
 

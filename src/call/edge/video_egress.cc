@@ -26,9 +26,6 @@ constexpr TimeDelta kMaxPositionLead = std::chrono::years(100);
 // Each change of a substitute camera costs a keyframe, and a room system may reset its decoder for it.
 constexpr TimeDelta kMinSubstituteHold = 2s;
 constexpr size_t kMaxRememberedPositions = 256;
-// A phone's new connection plays by then. If the handover fails, this and a keyframe must fit the resume
-// deadline.
-constexpr TimeDelta kHandoverSuspension = 1500ms;
 // Above this, a slide takes so little time that cameras need not give up frames for it.
 constexpr DataRate kMaxBacklogLinkRate = DataRate::FromKbps(1000);
 // Of a frame's bytes on the link; the rest is packet headers.
@@ -40,10 +37,6 @@ constexpr double kProbingMargin = 1.01;
 constexpr TimeDelta kOverloadDetectionTime = 1500ms;
 // A client whose link really slows down meanwhile is sent too much until then.
 constexpr TimeDelta kEstimateHoldTime = 12s;
-// A queue that has formed before a handover's commit can lower the estimate for this long after it.
-constexpr TimeDelta kBacklogFeedbackTime = 1s;
-// Covers the two probes that measure a link again after a decrease.
-constexpr TimeDelta kHandoverHoldTime = 2500ms;
 
 bool HasCodec(const TrackParameters& track, Codec codec) {
   return std::ranges::find(track.formats, codec, &PayloadFormat::codec) != track.formats.end();
@@ -167,8 +160,14 @@ void VideoEgress::HandlePreviousConnectionEnd(std::optional<Timestamp> time) {
   for (ReceiveSlot& slot : slots_) slot.RefreshPosition();
 }
 
+void VideoEgress::ContinueAfterSwitch(std::optional<DataRate> estimate) {
+  was_standby_ = true;
+  inherited_estimate_ = estimate;
+}
+
 void VideoEgress::HandleConnected() {
   connect_time_ = context_.scheduler.GetNow();
+  if (was_standby_) client_.connection.StartEstimation(inherited_estimate_);
   prefetcher_.HandleConnected();
   UpdateSlots();
 }
@@ -186,18 +185,14 @@ void VideoEgress::HoldEstimate() {
   update_timer_.StartNoLaterThan(now);
 }
 
-bool VideoEgress::IsLinkTooSlowForHandover() const {
-  // A view that is not served now may be served during the handover.
-  const bool fits_twice = allocated_rate_ > DataRate() && GetAvailableRate() >= allocated_rate_ * 2;
-  return !fits_twice && GetAvailableRate() < kMaxSlowLinkRate;
+std::optional<DataRate> VideoEgress::FindMeasuredRate() const {
+  const bool is_measured =
+      inherited_estimate_ || (connect_time_ && context_.scheduler.GetNow() - *connect_time_ >= kMeasurementTime);
+  return is_measured ? std::optional(GetAvailableRate() + kNonVideoRate) : std::nullopt;
 }
 
-void VideoEgress::SuspendVideoOnSlowLink() {
-  if (!IsLinkTooSlowForHandover()) return;
-  context_.counters.Increment("edge_handover_suspensions");
-  suspension_end_time_ = context_.scheduler.GetNow() + kHandoverSuspension;
-  for (ReceiveSlot& slot : slots_) slot.StopStream();
-  UpdateSlots();
+bool VideoEgress::IsLinkTooSlowForHandover() const {
+  return allocated_rate_ > DataRate() && GetAvailableRate() < std::min(allocated_rate_ * 2, kMaxSlowLinkRate);
 }
 
 void VideoEgress::HandleEstimateChange() {
@@ -207,13 +202,6 @@ void VideoEgress::HandleEstimateChange() {
   if (estimate < last_estimate_ && now >= hold_end_time_ && decrease_time_ < now - kOverloadDetectionTime) {
     held_estimate_ = last_estimate_;
     decrease_time_ = now;
-  }
-  // The estimator does not count the audio of the previous connection, which ends with the handover.
-  if (estimate < last_estimate_ && last_estimate_ < kMaxSlowLinkRate && now >= hold_end_time_ &&
-      now - kBacklogFeedbackTime < handover_end_time_) {
-    held_estimate_ = std::min(last_estimate_, estimate + kNonVideoRate);
-    hold_end_time_ = now + kHandoverHoldTime;
-    update_timer_.StartNoLaterThan(hold_end_time_);
   }
   last_estimate_ = estimate;
   if (allocated_rate_ < desired_rate_ || GetAvailableRate() < allocated_rate_ || has_screen_) UpdateSlots();
@@ -317,8 +305,7 @@ void VideoEgress::UpdateSlots() {
   const Timestamp now = context_.scheduler.GetNow();
   const CallMedia media = call_.GetMedia();
   link_.budget = budget_.UpdateBudget(GetAvailableRate(), allocated_rate_, now);
-  link_.is_budget_measured = client_.connection.IsBandwidthSignalled() ||
-                             (connect_time_ && now - *connect_time_ >= kMeasurementTime);
+  link_.is_budget_measured = client_.connection.IsBandwidthSignalled() || FindMeasuredRate();
   const auto requests = is_blocked_
                             ? std::vector<SubscriptionRequest>()
                             : SelectSubscriptions(view_, media.sources, viewer_, slot_track_indexes_.size());
@@ -342,9 +329,7 @@ void VideoEgress::UpdateSlots() {
   // Starting on small layers for a moment would cost each of them a keyframe.
   const bool is_start_deferred = allocated_rate_ < needed_rate && IsAwaitingEstimate();
   if (is_start_deferred) update_timer_.StartNoLaterThan(*connect_time_ + kFirstEstimateTimeout);
-  const bool is_suspended = now < suspension_end_time_;
   if (now < hold_end_time_) update_timer_.StartNoLaterThan(hold_end_time_);
-  if (is_suspended) update_timer_.StartNoLaterThan(suspension_end_time_);
 
   if (client_.positions.size() > kMaxRememberedPositions) {
     std::erase_if(client_.positions, [&](const auto& entry) {
@@ -365,7 +350,7 @@ void VideoEgress::UpdateSlots() {
                             decisions[index]->request.source.kind == SourceKind::kScreen;
     if (is_stopped) slots_[index].StopStream();
     slots_[index].ApplyDecision(decisions[index], link_.budget,
-                                is_start_deferred || is_suspended || is_stopped);
+                                is_start_deferred || is_stopped);
   }
   if (has_changed) SendSlots();
 }

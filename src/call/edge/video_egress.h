@@ -38,8 +38,9 @@ class VideoEgress {
     client_.shown_tiles.SetPreviousComposite(rung, context_.scheduler.GetNow());
   }
   void SetMinReplayTime(Timestamp time) { client_.min_replay_time = time; }
-  // Until `time`, the client's link carries its previous connection too.
-  void SetHandoverEndTime(Timestamp time) { handover_end_time_ = time; }
+  // Call before `HandleConnected` for a client that has switched to this connection. `estimate` is that of its
+  // previous connection.
+  void ContinueAfterSwitch(std::optional<DataRate> estimate);
   // For a client that has resumed: its previous connection ended now, unless an earlier call said so.
   void HandlePreviousConnectionEnd(std::optional<Timestamp> time = {});
   void HandleConnected();
@@ -50,9 +51,10 @@ class VideoEgress {
   // the estimate from before holds until probes have had the time to confirm it.
   void HoldEstimate();
   DataRate GetAvailableRate() const;
+  // Empty until the link is measured.
+  std::optional<DataRate> FindMeasuredRate() const;
+  // True if the link cannot carry the current video on a second connection too.
   bool IsLinkTooSlowForHandover() const;
-  // Sends no video for a moment if the link cannot carry that of a handover's new connection too.
-  void SuspendVideoOnSlowLink();
   void HandleKeyframeRequest(int track_index);
   // Call when the call's sources or renditions have changed.
   void UpdateSlots();
@@ -95,15 +97,15 @@ class VideoEgress {
   std::optional<Timestamp> connect_time_;
   bool has_estimate_ = false;
   bool has_screen_ = false;
+  bool was_standby_ = false;
+  std::optional<DataRate> inherited_estimate_;
   DataRate last_estimate_;
   // The estimate before the latest series of decreases, and when that began.
   DataRate held_estimate_;
   Timestamp decrease_time_ = Timestamp::min();
   Timestamp hold_end_time_ = Timestamp::min();
-  Timestamp handover_end_time_ = Timestamp::min();
   std::vector<SourceId> late_tiles_;
   std::function<void(CaptureTime)> composite_time_observer_;
-  Timestamp suspension_end_time_ = Timestamp::min();
   std::optional<SourceId> substitute_;
   Timestamp substitute_hold_end_time_;
   Timer update_timer_;

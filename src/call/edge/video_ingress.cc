@@ -113,6 +113,43 @@ void VideoIngress::UpdateCodec(const Frame& keyframe) {
   if (has_new_codec || has_new_profile) on_source_changed_();
 }
 
+void VideoIngress::ContinueAfterSwitch(const SwitchState& state) {
+  const Timestamp now = context_.scheduler.GetNow();
+  for (const SwitchState::KeyframeRequest& request : state.keyframe_requests) {
+    const TimeDelta age = std::max(context_.scheduler.GetWallTime() - request.time, TimeDelta());
+    if (request.kind == source_.id.kind && request.layer_index < std::ssize(layers_) &&
+        age < kSenderKeyframeRate.pair_window)
+      layers_[request.layer_index].limiter.RecordRequest(now - age);
+  }
+  if (has_spatial_layers_) return;
+  for (int index = 1; index < std::ssize(layers_); ++index) {
+    layers_[index].is_active = source_.layers[index].is_available = false;
+    are_upper_layers_withheld_ = true;
+  }
+}
+
+void VideoIngress::FillSwitchState(SwitchState& state) const {
+  const Timestamp now = context_.scheduler.GetNow();
+  for (int index = 0; index < std::ssize(layers_); ++index) {
+    for (const std::optional<Timestamp> time : layers_[index].limiter.GetSendTimes()) {
+      if (time && now - *time < kSenderKeyframeRate.pair_window)
+        state.keyframe_requests.push_back(
+            {source_.id.kind, index, context_.scheduler.GetWallTime() - (now - *time)});
+    }
+  }
+}
+
+// They stay paused until a viewer subscribes, so only those that are needed cost a keyframe.
+void VideoIngress::OfferUpperLayers() {
+  are_upper_layers_withheld_ = false;
+  for (int index = 1; index < std::ssize(layers_); ++index) {
+    source_.layers[index].is_available = true;
+    layers_[index].demand_end_time = context_.scheduler.GetNow() - kPauseDelay;
+    started_layers_ |= 1 << index;
+  }
+  on_source_changed_();
+}
+
 void VideoIngress::HandleConnected() {
   const Timestamp now = context_.scheduler.GetNow();
   for (Layer& layer : layers_) layer.activity_time = layer.demand_end_time = now;
@@ -372,6 +409,7 @@ void VideoIngress::SendDueKeyframeRequests() {
       if (!has_spatial_layers_) requested_keyframe_layers_ |= 1 << index;
       last_request_time_ = now;
       context_.counters.Increment("edge_keyframe_requests_sent");
+      if (request_observer_) request_observer_();
     }
     if (const std::optional<Timestamp> deadline = limiter.GetNextDeadline())
       keyframe_timer_.StartNoLaterThan(*deadline);
@@ -380,6 +418,10 @@ void VideoIngress::SendDueKeyframeRequests() {
 
 void VideoIngress::UpdateLayerStates() {
   const Timestamp now = context_.scheduler.GetNow();
+  if (are_upper_layers_withheld_) {
+    if (!first_frame_time_) return;
+    OfferUpperLayers();
+  }
   if (screen_meter_) UpdateScreenBitrate();
   bool has_changed = false;
   bool is_needed_by_upper_layer = false;

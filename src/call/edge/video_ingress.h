@@ -4,6 +4,7 @@
 
 #include "base/io/timer.h"
 #include "call/edge/edge_context.h"
+#include "call/edge/join_request.h"
 #include "call/edge/participant_observer.h"
 #include "call/edge/static_picture_cache.h"
 #include "media/model/transit_window.h"
@@ -23,6 +24,12 @@ class VideoIngress {
   VideoIngress(const EdgeContext& context, VideoSource source, MediaConnection& connection, int track_index,
                ParticipantObserver& observer, std::function<void()> on_source_changed);
 
+  // Call before `HandleConnected` for a sender that has switched to this connection. It starts with its
+  // smallest layer, and the others become available when that one plays.
+  void ContinueAfterSwitch(const SwitchState& state);
+  // Appends the keyframe requests that still limit the next one.
+  void FillSwitchState(SwitchState& state) const;
+  void SetRequestObserver(std::function<void()> observer) { request_observer_ = std::move(observer); }
   void HandleConnected();
   // For the frames that precede `HandleConnected` in a handover, which are not published.
   void HandleUnpublishedFrame(int layer_index, const Frame& frame);
@@ -93,6 +100,7 @@ class VideoIngress {
   bool LacksKeyframe(int layer_index) const;
   void HandleDecodeError(const std::string& cause);
   void UpdateLayerStates();
+  void OfferUpperLayers();
   void HandleScreenFrame(int layer_index, const Frame& frame);
   void UpdateScreenBitrate();
   void VerifyTemporalLayers(int layer_index, const Frame& frame);
@@ -106,6 +114,7 @@ class VideoIngress {
   const Codec declared_codec_ = source_.codec;
   ParticipantObserver& observer_;
   std::function<void()> on_source_changed_;
+  std::function<void()> request_observer_;  // Runs after keyframe requests were sent. May be null.
   std::vector<Layer> layers_;
   std::unique_ptr<ScreenRateMeter> screen_meter_;  // Of the smallest layer. Null for a camera.
   std::optional<FramePosition> last_position_;     // Of all layers.
@@ -113,6 +122,7 @@ class VideoIngress {
   uint8_t requested_keyframe_layers_ = 0;
   uint8_t started_layers_ = 0;
   bool is_detecting_ignored_requests_ = false;
+  bool are_upper_layers_withheld_ = false;
   std::optional<Timestamp> first_frame_time_;
   std::optional<Timestamp> first_request_time_;
   Timestamp last_request_time_ = Timestamp::min();

@@ -49,7 +49,8 @@ struct EdgeReport {
   bool needs_h264_cameras = false;
   // For each composite that local participants receive or wait for: one of them, or two if there are more.
   std::set<std::pair<RenditionKey, ParticipantId>> composite_viewers;
-  // Connections whose handover is not committed. They need the call's state, and are not listed.
+  // Standby connections, and those whose handover is not committed. They need the call's state, and are not
+  // listed.
   ConnectionGenerations pending_handovers;
   // For those `participants` who are in their grace period: the time since the connection ended.
   std::map<ParticipantId, TimeDelta> loss_ages;
@@ -76,6 +77,17 @@ struct SpeakerClaim {
   ParticipantId participant_id{};
 
   RONDE_SERIALIZE(call_id, participant_id)
+};
+
+// From an edge to the call's other edges: a participant has switched to it. They follow before the controller
+// has published that, since it may have failed together with the participant's previous edge.
+struct SwitchNotice {
+  static constexpr MessageType kType{"call.switch_notice", Lane::kControl};
+
+  CallId call_id;
+  Participant participant;
+
+  RONDE_SERIALIZE(call_id, participant)
 };
 
 struct RosterPage {

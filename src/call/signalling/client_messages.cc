@@ -13,10 +13,11 @@ namespace {
 
 constexpr int64_t kMaxDimension = 8192;
 constexpr int64_t kMaxFrameRate = 120;
-constexpr int64_t kMaxBitrateKbps = 50'000;
 constexpr int64_t kMaxGeneration = INT32_MAX;
 constexpr int64_t kMaxExactInteger = int64_t{1} << 53;
 constexpr size_t kMaxPositions = 256;
+// Two for each layer of a camera and of a screen.
+constexpr size_t kMaxKeyframeRequestCount = size_t{4} * kMaxSimulcastLayers;
 
 SourceId ReadSourceId(const JsonReader& reader) {
   const std::optional<SourceId> source = SourceId::Parse(reader.ReadString("source"));
@@ -89,7 +90,8 @@ JoinRequest ReadJoin(const JsonReader& reader) {
     const JsonReader resume = reader.ReadObject("resume");
     join.resume = {resume.ReadString("token"),
                    static_cast<uint32_t>(resume.ReadInteger("generation", 2, kMaxGeneration)),
-                   ReadPositions(resume), resume.ReadBoolean("handover", false)};
+                   ReadPositions(resume), resume.ReadBoolean("handover", false), resume.ReadBoolean("standby", false)};
+    if (join.resume->is_handover && join.resume->is_standby) resume.RejectField("standby", "false in a handover");
   } else {
     join.token = reader.ReadString("token");
     if (reader.HasField("client_id")) {
@@ -101,6 +103,7 @@ JoinRequest ReadJoin(const JsonReader& reader) {
   join.has_video_orientation = reader.ReadBoolean("video_orientation", false);
   join.needs_participant_list = reader.ReadBoolean("list_participants", false);
   join.allows_redirect = reader.ReadBoolean("allow_redirect", false);
+  join.uses_standby = reader.ReadBoolean("use_standby", false);
   for (const JsonReader& entry : reader.ReadObjects("sources", 3)) {
     SourceDeclaration source = ReadSourceDeclaration(entry);
     for (const SourceDeclaration& earlier : join.sources) {
@@ -111,6 +114,29 @@ JoinRequest ReadJoin(const JsonReader& reader) {
   }
   if (reader.HasField("view")) join.view = ReadView(reader.ReadObject("view"));
   return join;
+}
+
+SwitchState ReadSwitchState(const JsonReader& reader) {
+  SwitchState state;
+  if (reader.HasField("downlink_kbps"))
+    state.downlink_rate = DataRate::FromKbps(reader.ReadInteger("downlink_kbps", 1, kMaxBitrateKbps));
+  for (const JsonReader& request : reader.ReadObjects("keyframe_requests", kMaxKeyframeRequestCount)) {
+    state.keyframe_requests.push_back({ReadSourceKind(request),
+                                       static_cast<int>(request.ReadInteger("layer", 0, kMaxSimulcastLayers - 1)),
+                                       WallTime(TimeDelta(request.ReadInteger("time_us", 0, kMaxExactInteger)))});
+  }
+  return state;
+}
+
+SwitchRequest ReadSwitch(const JsonReader& reader) {
+  SwitchRequest request{.resume_token = reader.ReadString("resume_token"),
+                        .positions = ReadPositions(reader),
+                        .view = ReadView(reader.ReadObject("view")),
+                        .silence = reader.ReadInteger("silence_ms", 0, INT32_MAX, 0) * 1ms};
+  for (const JsonReader& source : reader.ReadObjects("sources", 3))
+    request.enabled_sources[ReadSourceKind(source)] = source.ReadBoolean("enabled", true);
+  if (reader.HasField("state")) request.state = ReadSwitchState(reader.ReadObject("state"));
+  return request;
 }
 
 std::string ReadLimitedString(const JsonReader& reader, std::string_view key, size_t max_size,
@@ -145,11 +171,13 @@ ClientMessage ReadMessage(const JsonReader& reader) {
   if (type == "data") return PublishDataMessage{ReadData(reader), request_id};
   if (type == "recording") return RecordingMessage{reader.ReadBoolean("enabled"), request_id};
   if (type == "commit") return CommitMessage{};
+  if (type == "ready") return ReadyMessage{};
+  if (type == "switch") return ReadSwitch(reader);
   if (type == "leave") return LeaveMessage{};
   if (type != "ping")
     reader.RejectField(
         "type",
-        "one of join, preview, view, source, positions, roster, data, recording, commit, ping, leave");
+        "one of join, preview, view, source, positions, roster, data, recording, commit, ready, switch, ping, leave");
   return PingMessage{};
 }
 

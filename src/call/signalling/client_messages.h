@@ -12,6 +12,7 @@ namespace ronde {
 
 inline constexpr int kSignallingVersion = 1;
 inline constexpr size_t kMaxSignallingMessageSize = 256 << 10;
+inline constexpr int64_t kMaxBitrateKbps = 50'000;
 
 struct PreviewMessage {
   std::string token;
@@ -46,12 +47,13 @@ struct RecordingMessage {
 };
 
 struct CommitMessage {};
+struct ReadyMessage {};
 struct PingMessage {};
 struct LeaveMessage {};
 
 using ClientMessage =
     std::variant<JoinRequest, PreviewMessage, ViewMessage, SourceMessage, PositionsMessage, RosterMessage,
-                 PublishDataMessage, RecordingMessage, CommitMessage, PingMessage, LeaveMessage>;
+                 PublishDataMessage, RecordingMessage, CommitMessage, ReadyMessage, SwitchRequest, PingMessage, LeaveMessage>;
 
 // Fails with kInvalidArgument and a message that names the field.
 Result<ClientMessage> ParseClientMessage(std::string_view text);

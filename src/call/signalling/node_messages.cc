@@ -3,6 +3,8 @@
 #include <boost/json/serialize.hpp>
 #include <boost/json/value.hpp>
 
+#include "call/signalling/client_messages.h"
+
 namespace ronde {
 namespace {
 
@@ -181,6 +183,19 @@ std::string FormatReconnect(std::string_view reason) {
 std::string FormatHandover(std::string_view url, std::string_view reason) {
   return FormatMessage("reconnect", {{"reason", reason}, {"handover_url", url}});
 }
+
+std::string FormatSwitchState(const SwitchState& state) {
+  const auto convert_request = [](const SwitchState::KeyframeRequest& request) {
+    return json::object{{"kind", GetName(request.kind)},
+                        {"layer", request.layer_index},
+                        {"time_us", request.time.time_since_epoch() / 1us}};
+  };
+  json::object fields{{"keyframe_requests", ConvertToArray(state.keyframe_requests, convert_request)}};
+  if (state.downlink_rate) fields["downlink_kbps"] = std::clamp<int64_t>(state.downlink_rate->GetKbps(), 1, kMaxBitrateKbps);
+  return FormatMessage("switch_state", {{"state", std::move(fields)}});
+}
+
+std::string FormatSwitchOrder() { return FormatMessage("switch", {}); }
 
 std::string FormatError(const Error& error) { return FormatMessage("error", ConvertError(error)); }
 

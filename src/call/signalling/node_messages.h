@@ -29,6 +29,8 @@ std::string FormatRedirect(std::string_view url);
 std::string FormatReconnect(std::string_view reason);
 // Returns a `reconnect` message that offers a handover to `url`.
 std::string FormatHandover(std::string_view url, std::string_view reason);
+std::string FormatSwitchState(const SwitchState& state);
+std::string FormatSwitchOrder();
 std::string FormatError(const Error& error);
 // Returns an `error` message with a `reason`.
 std::string FormatEviction(DepartureReason reason);

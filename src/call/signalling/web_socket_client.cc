@@ -30,6 +30,8 @@ class WebSocketClient final : public ClientObserver {
   void HandleHandoverOffer(std::string_view url, std::string_view reason) override {
     SendMessage(FormatHandover(url, reason));
   }
+  void HandleSwitchState(const SwitchState& state) override { SendMessage(FormatSwitchState(state)); }
+  void HandleSwitchOrder() override { SendMessage(FormatSwitchOrder()); }
   void HandleFailure(const Error& error) override { SendMessage(FormatError(error)); }
   void HandleEviction(DepartureReason reason) override { SendMessage(FormatEviction(reason)); }
   void HandleRedirect(std::string_view url) override { SendMessage(FormatRedirect(url)); }
@@ -126,11 +128,17 @@ Status WebSocketClient::DispatchMessage(const ClientMessage& message) {
   if (std::exchange(has_message_, true) && is_preview)
     return Error{ErrorCode::kInvalidArgument, "preview must be the only message of its connection"};
   if (std::holds_alternative<PingMessage>(message)) {
+    // A client leaves its node on a standby's pong.
+    if (Status status = connection_.IsStandby() ? connection_.CheckStandby() : kOk; !status) return status;
     SendMessage(FormatPong());
     return kOk;
   }
   if (const auto* join = std::get_if<JoinRequest>(&message)) return connection_.Join(*join);
   if (const auto* preview = std::get_if<PreviewMessage>(&message)) return SendPreview(preview->token);
+  const auto* switch_request = std::get_if<SwitchRequest>(&message);
+  if (connection_.IsStandby() != (switch_request != nullptr))
+    return Error{ErrorCode::kInvalidArgument, switch_request != nullptr ? "switch needs a join with resume.standby=true" : "a standby accepts only ping and switch"};
+  if (switch_request != nullptr) return connection_.ActivateStandby(*switch_request);
   ParticipantSession* session = connection_.FindSession();
   if (session == nullptr)
     return Error{ErrorCode::kInvalidArgument, "the first message must be join or preview"};
@@ -152,6 +160,8 @@ Status WebSocketClient::DispatchMessage(const ClientMessage& message) {
     connection_.SetRecording(recording->is_enabled, CreateResponder(recording->request_id));
   } else if (std::holds_alternative<CommitMessage>(message)) {
     connection_.CommitHandover();
+  } else if (std::holds_alternative<ReadyMessage>(message)) {
+    connection_.MarkAsReady();
   } else if (std::holds_alternative<LeaveMessage>(message)) {
     connection_.Leave(web_socket_->GetMessageAge());
   }

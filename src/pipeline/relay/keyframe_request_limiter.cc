@@ -31,10 +31,14 @@ bool KeyframeRequestLimiter::PollDueRequest(Timestamp now) {
   const std::optional<Timestamp> deadline = GetNextDeadline();
   if (!deadline || now < *deadline) return false;
   is_awaiting_keyframe_ = true;
-  second_last_send_time_ = last_send_time_;
-  last_send_time_ = now;
-  conforming_time_ = std::max(conforming_time_, now) + rate_.sustained_interval;
+  RecordRequest(now);
   return true;
+}
+
+void KeyframeRequestLimiter::RecordRequest(Timestamp send_time) {
+  second_last_send_time_ = last_send_time_;
+  last_send_time_ = send_time;
+  conforming_time_ = std::max(conforming_time_, send_time) + rate_.sustained_interval;
 }
 
 std::optional<Timestamp> KeyframeRequestLimiter::GetNextDeadline() const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <optional>
 
 #include "base/units.h"
@@ -40,6 +41,10 @@ class KeyframeRequestLimiter {
   bool HasPendingRequest() const { return is_pending_; }
 
   bool PollDueRequest(Timestamp now);
+  // Counts a request that another node has sent. Call in order of `send_time`.
+  void RecordRequest(Timestamp send_time);
+  // The last two, oldest first.
+  std::array<std::optional<Timestamp>, 2> GetSendTimes() const { return {second_last_send_time_, last_send_time_}; }
   // Absent if no request is pending. May be in the past.
   std::optional<Timestamp> GetNextDeadline() const;
 

@@ -43,6 +43,11 @@ void BandwidthEstimator::Start(Timestamp now) {
   if (desired_rate_ <= estimate_) probe_controller_.DeferFirstProbe(now + kFirstKeyframeTime);
 }
 
+void BandwidthEstimator::AdoptEstimate(DataRate estimate, Timestamp now) {
+  estimate_ = std::clamp(estimate, kMinEstimate, kMaxEstimate);
+  probe_controller_.PostponeProbes(now + kQueueDrainTime);
+}
+
 void BandwidthEstimator::HandlePacketResults(std::span<const PacketResult> results, Timestamp now) {
   UpdateBaseDelay(results, now);
   for (const PacketResult& result : results) AddResult(result, now);

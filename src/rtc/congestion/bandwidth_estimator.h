@@ -33,6 +33,8 @@ class BandwidthEstimator {
   // Call when the connection is up. A view that fits the initial estimate gets its first keyframe before the
   // first probe, which would delay it by 140 ms on a 300 kbps link.
   void Start(Timestamp now);
+  // Replaces `Start` on a path that another connection has measured. No probe delays the first keyframes.
+  void AdoptEstimate(DataRate estimate, Timestamp now);
 
   // Takes the results of one feedback message, in sending order.
   void HandlePacketResults(std::span<const PacketResult> results, Timestamp now);

@@ -32,6 +32,11 @@ class PathEstimator {
     if (transport_wide_) transport_wide_->Start(now);
   }
 
+  // As `BandwidthEstimator::AdoptEstimate`.
+  void AdoptEstimate(DataRate estimate, Timestamp now) {
+    if (transport_wide_) transport_wide_->AdoptEstimate(estimate, now);
+  }
+
   // In IP bytes, with audio.
   DataRate GetEstimate() const;
   // The rate above which the path drops packets, if the reports show one.

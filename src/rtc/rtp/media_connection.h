@@ -39,6 +39,9 @@ class MediaConnection {
   virtual bool IsBandwidthSignalled() const { return false; }
   // The rate up to which a higher estimate would be used.
   virtual void SetDesiredRate(DataRate rate) = 0;
+  // Starts the estimation of a connected standby, from the estimate of the peer's previous connection if that
+  // is known.
+  virtual void StartEstimation(std::optional<DataRate> /*estimate*/) {}
 };
 
 }  // namespace ronde

@@ -18,6 +18,8 @@ struct NegotiatedSession {
   // For a client without a signalling connection, which only a DTLS alert tells of the session's end (RFC
   // 7675, section 5.2). The connection then keeps OpenSSL's state of the handshake.
   bool exchanges_close_alerts = false;
+  // The connection sends no probe before `MediaConnection::StartEstimation`.
+  bool is_standby = false;
 };
 
 // Returns the session of the answerer and sets the sections and the roles of `answer`.

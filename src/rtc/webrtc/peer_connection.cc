@@ -39,6 +39,7 @@ class PeerConnection::Implementation : private PacketSink {
       : environment_(environment),
         callbacks_(std::move(callbacks)),
         dropped_datagram_count_(environment.counters.GetCounter("webrtc_dropped_datagrams")),
+        is_standby_(session.is_standby),
         ice_agent_(std::move(ice_agent)),
         dtls_(
             environment.dtls_context, session.dtls_role, std::move(session.remote_fingerprint),
@@ -68,6 +69,12 @@ class PeerConnection::Implementation : private PacketSink {
   DataRate GetEstimate() const { return estimate_; }
   void SetDesiredRate(DataRate rate) {
     if (estimator_) estimator_->SetDesiredRate(rate + GetRedundancyRate());
+  }
+  void StartEstimation(std::optional<DataRate> estimate) {
+    if (!estimator_ || !std::exchange(is_standby_, false)) return;
+    estimate ? estimator_->AdoptEstimate(*estimate, GetNow()) : estimator_->Start(GetNow());
+    UpdateEstimate();
+    ScheduleTimer();
   }
   Timestamp GetNow() const { return environment_.scheduler.GetNow(); }
   Timestamp GetLastReceiveTime() const { return last_receive_time_.load(std::memory_order_relaxed); }
@@ -162,7 +169,7 @@ class PeerConnection::Implementation : private PacketSink {
 
   // A probe inside a paced frame delays the frame's end by its own duration. A long queue does not hold
   // probes back, because its cause may be a low estimate.
-  bool CanProbe() const { return estimator_ && !rtp_session_.IsFinishingLargeFrame(); }
+  bool CanProbe() const { return estimator_ && !is_standby_ && !rtp_session_.IsFinishingLargeFrame(); }
 
   const SocketAddress& GetRemoteAddress() const { return *ice_agent_->GetSelectedAddress(); }
 
@@ -308,6 +315,7 @@ class PeerConnection::Implementation : private PacketSink {
   uint64_t& dropped_datagram_count_;
   State state_ = State::kConnecting;
   bool has_sent_frames_ = false;
+  bool is_standby_;
   Error close_cause_;
   std::unique_ptr<IceAgent> ice_agent_;
   DtlsTransport dtls_;
@@ -402,6 +410,10 @@ DataRate PeerConnection::GetBandwidthEstimate() const { return implementation_->
 void PeerConnection::SetDesiredRate(DataRate rate) {
   implementation_->SetDesiredRate(rate);
   implementation_->ScheduleTimer();
+}
+
+void PeerConnection::StartEstimation(std::optional<DataRate> estimate) {
+  implementation_->StartEstimation(estimate);
 }
 
 void PeerConnection::ReceiveDatagram(const SocketAddress& source, MutableByteView datagram,

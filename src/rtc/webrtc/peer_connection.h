@@ -99,6 +99,7 @@ class PeerConnection final : public MediaConnection {
   // See PathEstimator. Both require `estimates_bandwidth`, and exclude the rate of redundant audio.
   DataRate GetBandwidthEstimate() const override;
   void SetDesiredRate(DataRate rate) override;
+  void StartEstimation(std::optional<DataRate> estimate) override;
 
   // For the owner of the socket. `datagram` is decrypted in place.
   void ReceiveDatagram(const SocketAddress& source, MutableByteView datagram, Timestamp arrival_time);

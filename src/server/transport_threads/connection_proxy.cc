@@ -74,6 +74,12 @@ void ConnectionProxy::SetDesiredRate(DataRate rate) {
   thread_->PostTask([connection = connection_, rate] { connection->SetDesiredRate(rate); });
 }
 
+void ConnectionProxy::StartEstimation(std::optional<DataRate> estimate) {
+  if (!IsConnected()) return;
+  estimate_ = estimate.value_or(estimate_);
+  thread_->PostTask([connection = connection_, estimate] { connection->StartEstimation(estimate); });
+}
+
 void ConnectionProxy::HandleConnected(MediaThread& thread, PeerConnection& connection) {
   if (!connect_timer_.IsRunning()) return;
   connect_timer_.Stop();

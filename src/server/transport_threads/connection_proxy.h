@@ -25,6 +25,7 @@ class ConnectionProxy final : public MediaConnection {
   void SetLargeFramePacing(int track_index, bool is_enabled) override;
   DataRate GetBandwidthEstimate() const override { return estimate_; }
   void SetDesiredRate(DataRate rate) override;
+  void StartEstimation(std::optional<DataRate> estimate) override;
 
   // Events from the media thread.
   void HandleConnected(MediaThread& thread, PeerConnection& connection);

@@ -1,0 +1,102 @@
+// The methods of ClientConnection for both ends of a switch: the standby, and the node that the client leaves.
+
+#include "call/edge/client_connection.h"
+
+namespace ronde {
+namespace {
+
+// A smaller change of the downlink's rate is not worth a message.
+constexpr double kMinAnnouncedRateRatio = 1.1;
+
+}  // namespace
+
+Status ClientConnection::StartStandby(JoinRequest join, PreparedOffer offer) {
+  EdgeCall& call = host_.get_call(admission_.call_id);
+  std::string answer_sdp = std::move(offer.offer.answer_sdp);
+  offer.offer.session.is_standby = true;
+  std::unique_ptr<ParticipantSession> session = CreateSession(join, std::move(offer.offer), call);
+  join.sdp = std::string();
+  join.sdp.shrink_to_fit();
+  standby_ = std::make_unique<Standby>(Standby{std::move(join), std::move(offer.track_indexes), std::move(session)});
+  join_timer_.Stop();
+  SendJoined(std::move(answer_sdp));
+  standby_->registration = call.AddStandby(admission_.participant, [this] {
+    CloseWithError({ErrorCode::kConflict, "the standby's participant is not in the call, or has a later connection"});
+  });
+  host_.context.counters.Increment("edge_standbys");
+  return kOk;
+}
+
+Status ClientConnection::CheckStandby() const {
+  const Membership& membership = host_.context.membership;
+  if (membership.IsUnschedulable(membership.GetSelf().identity.id))
+    return Error{ErrorCode::kUnavailable, "this node is draining or cannot reach etcd: try another node"};
+  return CheckRecentLease(membership, host_.context.scheduler.GetNow());
+}
+
+Status ClientConnection::ActivateStandby(const SwitchRequest& request) {
+  if (Status status = CheckStandby(); !status) return status;
+  const EdgeContext& context = host_.context;
+  JoinRequest& join = standby_->join;
+  for (SourceDeclaration& source : join.sources) {
+    if (const auto entry = request.enabled_sources.find(source.kind); entry != request.enabled_sources.end())
+      source.is_enabled = entry->second;
+  }
+  // The latest token has the expiry and the composite's time limit that the previous node has extended.
+  join.resume->token = request.resume_token;
+  const Result<Admission> admission = AdmitClient(join, host_.token_key, context);
+  if (!admission) return admission.GetError();
+  if (admission->call_id != admission_.call_id || admission->participant.id != admission_.participant.id)
+    return Error{ErrorCode::kInvalidArgument, "resume_token belongs to another participant than the standby"};
+  admission_ = *admission;
+
+  if (Status status = EnterCall(std::move(standby_->session), join, standby_->track_indexes); !status) {
+    media_connection_.reset();
+    return status;
+  }
+  RegisterLoad(ClientPriority::kResume, join);
+  standby_.reset();
+  VideoEgress& egress = session_->GetEgress();
+  session_->ContinueAfterSwitch(request.state);
+  // The client has seen no frame that was published after this, so the cache can serve later keyframes.
+  const Timestamp end_time = context.scheduler.GetNow() - request.silence;
+  egress.HandlePreviousConnectionEnd(end_time);
+  egress.SetMinReplayTime(end_time);
+  AdvancePositions(request.positions);
+  RenewTokenExpiry();
+  SendResumeInfo(CreateResumeInfo(admission_, standby_group_, host_.token_key, context));
+  if (media_connection_->IsConnected()) session_->HandleConnected();
+  session_->Start();
+  egress.SetView(request.view);
+  context.counters.Increment("edge_resumes");
+  context.counters.Increment("edge_switches");
+  return kOk;
+}
+
+void ClientConnection::MarkAsReady() {
+  is_ready_ = true;
+  // The order for the others has gone out.
+  offer_time_ ? host_.on_offer_changed() : OrderSwitch();
+}
+
+void ClientConnection::OrderSwitch() {
+  offer_time_.reset();
+  if (is_ready_) observer_->HandleSwitchOrder();
+}
+
+void ClientConnection::RefreshSwitchState() {
+  if (!session_ || !uses_standby_) return;
+  const std::optional<DataRate> rate = session_->GetEgress().FindMeasuredRate();
+  if (rate && (!announced_downlink_rate_ || *rate > *announced_downlink_rate_ * kMinAnnouncedRateRatio ||
+               *announced_downlink_rate_ > *rate * kMinAnnouncedRateRatio))
+    SendSwitchState();
+}
+
+void ClientConnection::SendSwitchState() {
+  if (!uses_standby_) return;
+  const SwitchState state = session_->GetSwitchState();
+  announced_downlink_rate_ = state.downlink_rate;
+  observer_->HandleSwitchState(state);
+}
+
+}  // namespace ronde
