@@ -97,6 +97,14 @@ export class Cluster {
     return results.flatMap(({ value }) => value ?? []);
   }
 
+  async sumCounter(name, nodeIds) {
+    const texts = await Promise.all(
+      nodeIds.map(async (nodeId) => (await this.fetchApi("/metrics", this.getNodeUrl(nodeId))).text()),
+    );
+    const pattern = new RegExp(`^ronde_${name}\\S* (\\d+)`, "m");
+    return texts.reduce((sum, text) => sum + Number(text.match(pattern)?.[1] ?? 0), 0);
+  }
+
   listProcessIds() {
     return execFileSync("pgrep", ["--parent", `${this.#process.pid}`], { encoding: "utf8" })
       .trim()

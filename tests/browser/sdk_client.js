@@ -81,6 +81,10 @@ export class SdkClient {
     });
   }
 
+  waitForStandby() {
+    return waitUntilPasses(async () => assert.ok(await this.evaluate(() => app.room.hasStandby)));
+  }
+
   listPictures(identity, startIndex = 0) {
     return this.evaluate(
       (key, index) => app.picturesByIdentity[key]?.slice(index) ?? [],

@@ -21,14 +21,14 @@ TEST(ReconnectBackoffTest, HasTheValuesOfTheSdk) {
                                     {"STANDBY_PROBE_DELAY_MS", kStandbyProbeDelay},
                                     {"FIRST_STANDBY_PREFERENCE_MS", kFirstStandbyPreference},
                                     {"SPARE_STANDBY_DELAY_MS", kSpareStandbyDelay},
-                                    {"STABLE_SESSION_MS", kStableSessionDuration}}) {
+                                    {"SILENCE_BEFORE_SWITCH_PING_MS", kSilenceBeforeSwitchPing}, {"STANDBY_PING_DELAY_MS", kStandbyPingDelay}, {"MIN_SILENCE_BEFORE_SWITCH_MS", kMinSilenceBeforeSwitch}, {"STANDBY_TIMEOUT_MS", kStandbyTimeout}, {"FIRST_STANDBY_DELAY_MS", kFirstStandbyDelay}, {"STABLE_SESSION_MS", kStableSessionDuration}}) {
     EXPECT_THAT(source.str(), testing::HasSubstr(fmt::format("const {} = {};", name, value / 1ms)));
   }
   EXPECT_THAT(source.str(), testing::HasSubstr(fmt::format("const MAX_LOST_SESSION_RETRY_INDEX = {};",
                                                            kMaxLostSessionRetryIndex)));
   for (const auto& [name, policy] : {std::pair{"REFUSAL_BACKOFF", kRefusalBackoff},
                                      {"FAILURE_BACKOFF", kFailureBackoff},
-                                     {"JOIN_TIMEOUTS", kJoinTimeouts}}) {
+                                     {"STANDBY_BACKOFF", kStandbyBackoff}, {"JOIN_TIMEOUTS", kJoinTimeouts}}) {
     EXPECT_THAT(source.str(), testing::HasSubstr(fmt::format(
                                   "const {}: BackoffPolicy = [{}, {}, {}];", name, policy.initial_delay / 1ms,
                                   policy.max_delay / 1ms, policy.immediate_retry_count)));

@@ -47,9 +47,10 @@ void SwitchTrigger::CheckSilence() {
   const Timestamp switch_time =
       std::max(suspicion_->ping_time + round_trip + kStandbyPingDelay, activity_time + kMinSilenceBeforeSwitch);
   if (now < switch_time) return timer_.StartAt(switch_time);
-  if (callbacks_.get_last_packet_time() < suspicion_->ping_time) return std::function(callbacks_.on_switch)();
+  if (now - callbacks_.get_last_packet_time() >= kMinSilenceBeforeSwitch) return std::function(callbacks_.on_switch)();
   // Only the WebSocket stalls.
   suspicion_.reset();
+  timer_.StartAfter(kStandbyPingDelay);
 }
 
 }  // namespace ronde::tools

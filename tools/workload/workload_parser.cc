@@ -76,7 +76,7 @@ WorkloadCluster ReadCluster(TomlReader table, WorkloadCluster cluster) {
   cluster.burn_ns_per_pixel = table.ReadNumber("burn_ns_per_pixel", 0, 1000, cluster.burn_ns_per_pixel);
   cluster.placement =
       ReadEnum<WorkloadPlacement>(table, "placement", kWorkloadPlacementNames, ToInteger(cluster.placement));
-  cluster.has_client_standby = table.ReadFlag("client_standby", cluster.has_client_standby);
+  cluster.has_client_standby = table.ReadBoolean("client_standby", cluster.has_client_standby);
   cluster.stored_recording_count =
       table.ReadInteger("stored_recordings", 0, 1'000'000, cluster.stored_recording_count);
   cluster.has_explicit_encoder_slots |= table.HasKey("encoder_slots");

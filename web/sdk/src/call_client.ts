@@ -1,6 +1,5 @@
 import { RondeError } from "./error.js";
 import { canSendAs, type LocalSource, type VideoCodec } from "./local_source.js";
-import { Handover } from "./handover.js";
 import { MediaConnection } from "./media_connection.js";
 import {
   type CallMessage,
@@ -12,7 +11,7 @@ import {
   type Slot,
   type View,
 } from "./protocol.js";
-import { ReconnectBackoff, waitForRetry } from "./reconnect_policy.js";
+import { ReconnectBackoff, STANDBY_TIMEOUT_MS, waitForRetry } from "./reconnect_policy.js";
 import { RequestQueue } from "./request_queue.js";
 import {
   Redirect,
@@ -21,15 +20,14 @@ import {
   UnansweredJoin,
 } from "./signalling_connection.js";
 import { SilenceDetector } from "./silence_detector.js";
+import { StandbyKeeper } from "./standby.js";
+import { SwitchTrigger } from "./switch_trigger.js";
 import { TransportFallback } from "./transport_fallback.js";
 
 const FIRST_JOIN_TIMEOUT_MS = 10_000;
 // In units of the node's retry time. It spreads the joins that have waited through an outage.
 const MAX_JOIN_RETRY_SPREAD = 2;
 const REDIRECT_TIMEOUT_MS = 2000;
-const MIN_HANDOVER_TIMEOUT_MS = 1000;
-// DNS, TCP, TLS and the WebSocket upgrade take up to five.
-const HANDOVER_TIMEOUT_ROUND_TRIPS = 6;
 const STANDBY_PROBE_TIMEOUT_MS = 1000;
 // A slow node may carry out a join this long after the client has given it up.
 const ABANDONED_JOIN_LIFETIME_MS = 10_000;
@@ -53,14 +51,18 @@ export interface ConnectOptions {
   maxVideoTracks?: number;
   /** How long to try to reconnect, or to join while the control plane is unavailable. Default: 120,000. */
   reconnectTimeoutMs?: number;
+  /** Whether to keep an idle connection to a second node, which shortens a failover. Default: true. */
+  standby?: boolean;
 }
 
 export interface CallListener {
-  /** Called after the first join and after each failover or handover, which replaces all remote tracks. */
+  /** Called after the first join and after each failover or move, which replaces all remote tracks. */
   onConnected(joined: Joined, media: MediaConnection): void;
   /** The first join was refused with `error`, and will be repeated. */
   onJoinDelayed(error: RondeError): void;
   onReconnecting(): void;
+  /** The connection is about to close, and `onConnected` follows for the standby. */
+  onSwitching(): void;
   /** The node was only slow, and the connection from before `onReconnecting` continues. */
   onRecovered(): void;
   onMessage(message: CallMessage): void;
@@ -73,6 +75,10 @@ interface Session {
   signalling: SignallingConnection;
   media: MediaConnection;
   silenceDetector: SilenceDetector;
+  /** Set while the client has a standby. */
+  switchTrigger?: SwitchTrigger | undefined;
+  /** Of the last `switch_state`. */
+  switchState: object;
 }
 
 /** Accepts the HTTP or WebSocket URL of a node or a load balancer, with or without the signalling path. */
@@ -116,7 +122,18 @@ export class CallClient {
   private admission: { resolve(): void; reject(error: Error): void } | undefined;
   private deferredMessages: [Session, NodeMessage][] | undefined;
   private hasLeft = false;
-  private handover: Promise<void> | undefined;
+  private readonly standby = new StandbyKeeper({
+    connect: (url, isCancelled) => this.connectStandby(url, isCancelled),
+    startMedia: (media, joined) => this.startMedia(media, joined),
+    onReadinessChanged: () => this.updateSwitchTrigger(),
+    onTargetReady: () => this.session?.signalling.send({ type: "ready" }),
+    onPong: () => {
+      if (this.isAwaitingStandby && !this.hasSilenceEnded()) this.switchToStandby();
+      else this.session?.switchTrigger?.recordStandbyPong();
+    },
+  });
+  /** Set while a reconnect ends with the standby's next pong. */
+  private isAwaitingStandby = false;
 
   constructor(
     url: string,
@@ -143,6 +160,7 @@ export class CallClient {
     if (this.pendingJoin) cancelledJoins = Promise.allSettled([cancelledJoins, this.pendingJoin]);
     this.admission?.reject(createCancellationError());
     this.session?.signalling.send({ type: "leave" });
+    this.standby.stop();
     this.closeSession();
     this.requests.close();
   }
@@ -171,6 +189,10 @@ export class CallClient {
 
   getStandbyUrls(): string[] {
     return this.resumeInfo.standbys.filter((url) => this.isUrlAllowed(url));
+  }
+
+  hasStandby(): boolean {
+    return this.standby.isReady;
   }
 
   getStats(): Promise<RTCStatsReport> | undefined {
@@ -218,10 +240,15 @@ export class CallClient {
     createCredentials: (url: string) => Credentials,
     timeoutMs: number,
     spares?: SpareStandbys,
+    isStandby = false,
   ) {
-    const media = new MediaConnection(this.sources, this.options.maxVideoTracks, () => {
-      if (media !== this.session?.media) return;
-      if (!this.isReconnecting) this.transportFallback.selectNextTransport();
+    const media = new MediaConnection(this.sources, this.options.maxVideoTracks, isStandby, () => {
+      if (media !== this.session?.media) return this.standby.handleUnusableMedia(media);
+      if (!this.isReconnecting) {
+        this.transportFallback.selectNextTransport();
+        // It uses the same transport.
+        this.standby.stop();
+      }
       this.reconnect();
     });
     const connecting = SignallingConnection.connect(urls, timeoutMs, spares);
@@ -230,7 +257,7 @@ export class CallClient {
       const sources = media.describeSources();
       if (this.hasLeft) throw createCancellationError();
       const credentials = createCredentials(signalling.url);
-      this.pendingJoin = signalling.sendRequest(
+      const answer = signalling.sendRequest(
         {
           type: "join",
           version: PROTOCOL_VERSION,
@@ -238,19 +265,21 @@ export class CallClient {
           sources,
           view: this.view,
           list_participants: true,
+          use_standby: this.options.standby,
           ...credentials,
           ...("token" in credentials && { client_id: CLIENT_ID, join_number: ++joinCount }),
         },
         "joined",
         timeoutMs,
       );
-      return [signalling, media, await this.pendingJoin] as const;
+      if (!isStandby) this.pendingJoin = answer;
+      return [signalling, media, await answer] as const;
     } catch (error) {
       media.close();
       connecting.then((signalling) => signalling.close()).catch(() => {});
       throw error;
     } finally {
-      this.pendingJoin = undefined;
+      if (!isStandby) this.pendingJoin = undefined;
     }
   }
 
@@ -258,9 +287,10 @@ export class CallClient {
     signalling: SignallingConnection,
     media: MediaConnection,
     joined: Joined,
-    handover?: Handover,
+    wasStandby = false,
   ): void {
-    if (this.session && !handover)
+    const isResumed = this.session !== undefined;
+    if (this.session && !wasStandby)
       signalling.send({ type: "positions", positions: this.session.media.getPositions() });
     this.closeSession();
     const silenceDetector = new SilenceDetector(
@@ -274,22 +304,23 @@ export class CallClient {
       },
       signalling.initialRoundTripMs,
     );
-    const session = (this.session = { signalling, media, silenceDetector });
+    const session = (this.session = { signalling, media, silenceDetector, switchState: {} });
     if (this.hasLeft) return this.leave();
-    this.isReconnecting = false;
+    this.isReconnecting = this.isAwaitingStandby = false;
+    this.silenceTime = undefined;
     this.backoff.recordJoin();
-    this.resumeInfo = joined;
+    // A node answers a switch with `resume_token`.
+    if (!wasStandby) this.setResumeInfo(joined);
+    if (this.options.standby) this.standby.start(isResumed);
     this.hasStaleMutes = !this.isResumable;
     this.isResumable = true;
     signalling.setHandlers(
       (message) => this.handleMessage(session, message),
-      () => this.reconnect(),
+      () => this.switchToStandby() || this.reconnect(),
     );
-    if (handover) signalling.send({ type: "commit" });
-    else this.runOrFail(session, this.startMedia(media, joined));
+    if (!wasStandby) this.runOrFail(session, this.startMedia(media, joined));
     this.requests.resume((message) => signalling.send(message));
     this.listener.onConnected(joined, media);
-    for (const message of handover?.heldMessages ?? []) this.handleMessage(session, message);
     // The application may have changed these while the join was in flight.
     this.setView(this.view);
     for (const source of this.sources) this.updateSource(source);
@@ -303,37 +334,69 @@ export class CallClient {
     ]);
   }
 
-  /** After a failure, the client stays where it is, and the draining node repeats its offer. */
-  private startHandover(session: Session, url: string): void {
-    if (this.isReconnecting) return;
-    this.handover ??= this.runHandover(session, url)
-      .catch((error: Error) => console.warn(`the handover to ${url} failed: ${error.message}`))
-      .finally(() => (this.handover = undefined));
+  private setResumeInfo(resumeInfo: ResumeInfo): void {
+    this.resumeInfo = resumeInfo;
+    this.standby.setUrls(this.getStandbyUrls());
   }
 
-  private async runHandover(session: Session, url: string): Promise<void> {
-    const createCredentials = (): Credentials => ({
-      resume: {
-        token: this.resumeInfo.resume_token,
-        generation: ++this.generation,
-        positions: session.media.getPositions(),
-        handover: true,
+  private connectStandby(url: string, isCancelled: () => boolean) {
+    const createCredentials = (): Credentials => {
+      if (isCancelled()) throw createCancellationError();
+      const token = this.resumeInfo.resume_token;
+      return { resume: { token, generation: ++this.generation, positions: [], standby: true } };
+    };
+    return this.connect([url], createCredentials, STANDBY_TIMEOUT_MS, undefined, true);
+  }
+
+  private updateSwitchTrigger(): void {
+    const { session } = this;
+    if (!session) return;
+    session.switchTrigger?.stop();
+    session.switchTrigger = undefined;
+    if (!this.standby.isReady) return;
+    const { signalling, media, silenceDetector } = session;
+    session.switchTrigger = new SwitchTrigger({
+      getProgress: () => media.getReceiveProgress(),
+      hasVideo: () =>
+        this.view.subscriptions.length > 0 ||
+        this.sources.some(({ kind, track }) => track && kind !== "microphone"),
+      getRoundTripMs: () => silenceDetector.getRoundTripMs(),
+      fetchPacketAgeMs: () => media.fetchPacketAgeMs(),
+      pingNode: () => {
+        silenceDetector.recordPing();
+        signalling.send({ type: "ping" });
       },
+      pingStandby: () => this.standby.sendPing(),
+      onSwitch: () => this.switchToStandby(),
     });
-    const roundTripMs = session.silenceDetector.getRoundTripMs();
-    const timeoutMs = Math.max(MIN_HANDOVER_TIMEOUT_MS, HANDOVER_TIMEOUT_ROUND_TRIPS * roundTripMs);
-    const [signalling, media, joined] = await this.connect([url], createCredentials, timeoutMs);
-    const handover = new Handover(signalling, media);
-    try {
-      await this.startMedia(media, joined);
-      const isReady = await handover.waitUntilReady(session.media, () => this.isReconnecting || this.hasLeft);
-      if (isReady && !this.hasLeft) this.startSession(signalling, media, joined, handover);
-    } finally {
-      if (this.session?.media !== media) {
-        signalling.close();
-        media.close();
-      }
-    }
+  }
+
+  /** Returns false without a standby. The application sees no reconnect if the node has ordered the switch. */
+  private switchToStandby(isOrdered = false): boolean {
+    const previous = this.session;
+    if (!previous || !this.standby.isReady) return false;
+    // The last frame left the previous node half a round trip before it arrived, and the message takes the rest.
+    const silenceMs =
+      (previous.switchTrigger?.getSilenceMs() ?? 0) + previous.silenceDetector.getRoundTripMs();
+    if (!isOrdered && !this.isReconnecting) this.startReconnecting();
+    // A listener may have disconnected.
+    const connection = this.standby.takeConnection();
+    if (!connection) return false;
+    const [signalling, media] = connection;
+    this.listener.onSwitching();
+    const activation = media.activate(this.sources);
+    signalling.send({
+      type: "switch",
+      resume_token: this.resumeInfo.resume_token,
+      positions: previous.media.getPositions(),
+      view: this.view,
+      sources: media.describeSources(),
+      silence_ms: Math.floor(silenceMs),
+      state: previous.switchState,
+    });
+    this.startSession(...connection, true);
+    if (this.session) this.runOrFail(this.session, activation);
+    return true;
   }
 
   /** Defers messages to a later task, so that the caller of `join` has added its listeners. */
@@ -352,13 +415,18 @@ export class CallClient {
   private handleMessage(session: Session, message: NodeMessage): void {
     const { media, silenceDetector } = session;
     silenceDetector.recordMessage(message.type === "pong");
+    session.switchTrigger?.recordMessage();
     if (message.type === "call" || message.type === "participants") this.completeAdmission();
     if (this.deferredMessages) return void this.deferredMessages.push([session, message]);
     if ("request_id" in message) return this.requests.handleResponse(message);
     switch (message.type) {
       case "resume_token":
-        this.resumeInfo = message;
+        return this.setResumeInfo(message);
+      case "switch_state":
+        session.switchState = message.state;
         return;
+      case "switch":
+        return void this.switchToStandby(true);
       case "call":
         media.setH264Requested(message.camera_codec === "h264");
         if (this.hasStaleMutes) this.handleMessage(session, { type: "muted", kinds: [] });
@@ -385,9 +453,11 @@ export class CallClient {
       case "layers":
         return this.runOrFail(session, media.setActiveLayers(message.kind, message.active));
       case "reconnect":
-        if (message.handover_url && this.isUrlAllowed(message.handover_url))
-          return this.startHandover(session, message.handover_url);
-        return this.reconnect();
+        if (!message.handover_url || !this.isUrlAllowed(message.handover_url)) return this.reconnect();
+        // After a failure, the client stays where it is, and the node repeats its offer.
+        return this.options.standby
+          ? this.standby.moveTo(message.handover_url)
+          : this.reconnect(message.handover_url);
       case "error":
         if (message.reason) return this.fail(new RondeError(message.code, message.message, message.reason));
         if (message.code !== "conflict")
@@ -400,6 +470,7 @@ export class CallClient {
   }
 
   private async probeStandby(): Promise<boolean> {
+    if (this.standby.isReady) return false;
     const urls = this.resumeInfo.standbys.filter((url) => this.isUrlAllowed(url)).slice(0, 1);
     const probe = await SignallingConnection.connect(urls, STANDBY_PROBE_TIMEOUT_MS).catch(() => undefined);
     probe?.close();
@@ -413,30 +484,39 @@ export class CallClient {
   }
 
   private stayOnNode({ signalling }: Session): void {
-    this.isReconnecting = false;
+    this.isReconnecting = this.isAwaitingStandby = false;
     this.silenceTime = undefined;
+    if (this.options.standby && !this.standby.isReady) this.standby.start(true);
     this.requests.unpause((message) => signalling.send(message));
     this.listener.onRecovered();
+  }
+
+  private startReconnecting(): void {
+    this.isReconnecting = true;
+    this.requests.pause();
+    this.listener.onReconnecting();
   }
 
   private reconnect(preferredUrl?: string): void {
     this.silenceTime = undefined;
     if (this.isReconnecting || this.hasLeft) return;
-    this.isReconnecting = true;
-    this.requests.pause();
-    this.listener.onReconnecting();
+    this.startReconnecting();
+    // The old connection may still carry media, so the standby must show that it can take over.
+    this.isAwaitingStandby = preferredUrl === undefined;
+    this.standby.sendPing();
     this.resumeOnStandby(preferredUrl).catch((error: Error) => this.fail(error));
   }
 
   private async resumeOnStandby(preferredUrl?: string): Promise<void> {
     const failedSession = this.session;
-    if (this.handover) await this.handover;
-    if (this.session !== failedSession) return;
     let joinToken: string | undefined;
     let joinUrl: string | undefined;
     const createCredentials = (url: string): Credentials => {
       joinUrl = url;
       if (this.hasSilenceEnded()) throw new RondeError("unavailable", "the previous node has answered");
+      if (this.session !== failedSession) throw new RondeError("unavailable", "the standby has taken over");
+      // The new generation supersedes the standby's.
+      this.standby.stop();
       if (joinToken !== undefined) return { token: joinToken };
       const positions = this.session?.media.getPositions() ?? [];
       return { resume: { token: this.resumeInfo.resume_token, generation: ++this.generation, positions } };
@@ -448,7 +528,7 @@ export class CallClient {
     let delayMs = preferredUrl ? 0 : this.backoff.recordLostSession();
     for (let attemptIndex = 0; ; ++attemptIndex) {
       if (delayMs > 0 && !this.hasSilenceEnded()) await waitForRetry(delayMs);
-      if (this.hasLeft) return;
+      if (this.hasLeft || this.session !== failedSession) return;
       if (failedSession && this.hasSilenceEnded()) return this.stayOnNode(failedSession);
       const startTime = performance.now();
       const attemptUrls = attemptIndex === 0 && preferredUrl ? [preferredUrl] : urls.slice(0, 2);
@@ -462,6 +542,7 @@ export class CallClient {
         const timeoutMs = this.backoff.getJoinTimeout();
         return this.startSession(...(await this.connect(attemptUrls, createCredentials, timeoutMs, spares)));
       } catch (error) {
+        if (this.session !== failedSession) return;
         const code = error instanceof RondeError && error.code;
         // The resume token has expired, as after a laptop's suspend, or the cluster's keys have changed.
         if (code === "unauthenticated" && this.isResumable) this.isResumable = false;
@@ -488,6 +569,7 @@ export class CallClient {
 
   private closeSession(): void {
     this.session?.silenceDetector.stop();
+    this.session?.switchTrigger?.stop();
     this.session?.signalling.close();
     this.session?.media.close();
     this.session = undefined;

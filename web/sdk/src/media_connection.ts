@@ -1,6 +1,7 @@
 import { AudioBufferControl } from "./audio_buffer.js";
 import {
   applyCodec,
+  canSendAs,
   convertToEncodings,
   listSendCodecs,
   type LocalSource,
@@ -9,7 +10,7 @@ import {
   selectScreenScale,
 } from "./local_source.js";
 import type { Position, SlotTiming, SourceDeclaration, SourceKind } from "./protocol.js";
-import { StallDetector } from "./stall_detector.js";
+import { findSelectedPair, StallDetector } from "./stall_detector.js";
 import { watchTransport } from "./transport_fallback.js";
 
 const AUDIO_SLOT_COUNT = 3;
@@ -39,18 +40,26 @@ export class MediaConnection {
   /** As they were declared. */
   readonly sources: LocalSource[];
 
+  /** A standby sends nothing before `activate`, and then starts with the smallest layers. */
   constructor(
     sources: LocalSource[],
     videoSlotCount: number,
+    isStandby: boolean,
     private readonly onUnusable: () => void,
   ) {
-    this.sources = sources.map((source) => ({ ...source }));
+    this.sources = sources.map((source) => ({
+      ...source,
+      ...(isStandby && { track: null, repeater: undefined }),
+    }));
     this.screen = sources.find(({ kind }) => kind === "screen");
-    for (const source of sources) {
+    for (const source of this.sources) {
       const { kind, track, repeater } = source;
       const init: RTCRtpTransceiverInit = {
         direction: "sendonly",
-        sendEncodings: convertToEncodings(source),
+        sendEncodings: convertToEncodings(source).map((encoding, index) => ({
+          ...encoding,
+          active: !isStandby || index === 0,
+        })),
       };
       const mediaKind = kind === "microphone" ? "audio" : "video";
       const transceiver = this.peerConnection.addTransceiver(repeater?.track ?? track ?? mediaKind, init);
@@ -103,6 +112,17 @@ export class MediaConnection {
     await this.scaleScreenLayer();
   }
 
+  /** Starts those of `sources` that fit the standby's declarations. `describeSources` shows them at once. */
+  async activate(sources: LocalSource[]): Promise<void> {
+    const updates = sources.map(async ({ kind, layers, track }) => {
+      const declared = this.sources.find((source) => source.kind === kind);
+      if (!declared || !track || !canSendAs(layers, declared.layers)) return;
+      declared.track = track;
+      await this.replaceTrack(kind, track);
+    });
+    await Promise.all(updates);
+  }
+
   async replaceTrack(kind: SourceKind, track: MediaStreamTrack | null): Promise<void> {
     const repeater = kind === "screen" ? this.screen?.repeater : undefined;
     await this.transceivers.get(kind)?.sender.replaceTrack(repeater?.track ?? track);
@@ -144,6 +164,11 @@ export class MediaConnection {
     return isUnshared || this.playingSourcesByMid.get(mid) === source ? slot?.receiver.track : undefined;
   }
 
+  hasDelivered(mid: string): boolean {
+    const slot = this.slots[this.mids.indexOf(mid) - this.sources.length];
+    return slot !== undefined && slot.receiver.getSynchronizationSources().length > 0;
+  }
+
   isConnected(): boolean {
     return this.peerConnection.connectionState === "connected" && !this.stallDetector.isStalled;
   }
@@ -155,6 +180,13 @@ export class MediaConnection {
 
   getStats(): Promise<RTCStatsReport> {
     return this.peerConnection.getStats();
+  }
+
+  /** Resolves with the time since the last packet arrived, or with Infinity if that is unknown. */
+  async fetchPacketAgeMs(): Promise<number> {
+    const report = await this.getStats().catch(() => undefined);
+    const pair = report && findSelectedPair(report);
+    return pair?.lastPacketReceivedTimestamp ? pair.timestamp - pair.lastPacketReceivedTimestamp : Infinity;
   }
 
   addSlotTiming(timing: SlotTiming): void {

@@ -115,7 +115,7 @@ export interface Preview {
 
 export type Credentials =
   | { token: string; allow_redirect?: boolean }
-  | { resume: { token: string; generation: number; positions: Position[]; handover?: boolean } };
+  | { resume: { token: string; generation: number; positions: Position[]; standby?: boolean } };
 
 export type Request =
   | { type: "data"; payload: string; topic: string; recipients?: { identity: string }[] }
@@ -137,15 +137,24 @@ export type ClientMessage =
       sources: SourceDeclaration[];
       view: View;
       list_participants: true;
+      use_standby: boolean;
       client_id?: number;
       join_number?: number;
     } & Credentials)
   | { type: "preview"; token: string }
   | { type: "view"; view: View }
   | { type: "source"; kind: SourceKind; enabled: boolean }
-  | { type: "commit" }
+  | {
+      type: "switch";
+      resume_token: string;
+      positions: Position[];
+      view: View;
+      sources: SourceDeclaration[];
+      silence_ms: number;
+      state: object;
+    }
   | { type: "positions"; positions: Position[] }
-  | { type: "ping" | "leave" };
+  | { type: "ping" | "ready" | "leave" };
 
 /** The messages that describe the call rather than the connection. */
 export type CallMessage =
@@ -181,4 +190,6 @@ export type NodeMessage =
       retry_after_ms?: number;
       cause?: "control_plane_unavailable";
     }
+  | { type: "switch_state"; state: object }
+  | { type: "switch" }
   | { type: "pong" };

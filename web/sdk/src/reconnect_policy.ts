@@ -6,6 +6,12 @@ import { waitForDuration } from "./timers.js";
 export const SILENCE_BEFORE_PING_MS = 300;
 export const PING_TIMEOUT_MS = 500;
 export const STANDBY_PROBE_DELAY_MS = 200;
+/** These three apply while the client has a standby connection. */
+export const SILENCE_BEFORE_SWITCH_PING_MS = 100;
+export const STANDBY_PING_DELAY_MS = 30;
+export const MIN_SILENCE_BEFORE_SWITCH_MS = 150;
+/** For the WebSocket, the join, ICE and DTLS of a standby connection. */
+export const STANDBY_TIMEOUT_MS = 8000;
 /** How long the first standby is awaited once another has answered, which keeps calls together. */
 export const FIRST_STANDBY_PREFERENCE_MS = 100;
 /** While a standby hangs, further ones are tried at this interval. */
@@ -23,6 +29,9 @@ const STABLE_SESSION_MS = 3000;
 const MAX_LOST_SESSION_RETRY_INDEX = 4;
 // By the number of timeouts, so that a slow link succeeds too.
 const JOIN_TIMEOUTS: BackoffPolicy = [1000, 4000, 0];
+// Before a standby connection. After a failure, its handshake must not compete with the failover.
+const STANDBY_BACKOFF: BackoffPolicy = [6000, 30000, 0];
+const FIRST_STANDBY_DELAY_MS = 2000;
 
 function getMaxDelay([initialMs, maxMs, immediateCount]: BackoffPolicy, retryIndex: number): number {
   return retryIndex < immediateCount ? 0 : Math.min(initialMs * 2 ** (retryIndex - immediateCount), maxMs);
@@ -31,6 +40,14 @@ function getMaxDelay([initialMs, maxMs, immediateCount]: BackoffPolicy, retryInd
 // The jitter keeps the clients of one failed node from retrying together.
 function drawDelay(policy: BackoffPolicy, retryIndex: number): number {
   return getMaxDelay(policy, retryIndex) * (0.5 + Math.random() / 2);
+}
+
+/** `retryIndex` is undefined for the first standby connection of a new participant. */
+export function drawStandbyDelay(retryIndex: number | undefined): number {
+  return drawDelay(
+    retryIndex === undefined ? [FIRST_STANDBY_DELAY_MS, Infinity, 0] : STANDBY_BACKOFF,
+    retryIndex ?? 0,
+  );
 }
 
 /** Each `record` method but the first returns the delay in ms before the next attempt. */

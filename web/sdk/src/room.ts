@@ -69,6 +69,7 @@ export class Room extends EventEmitter<RoomEvents> {
     degradationPreference = "maintain-framerate",
     maxVideoTracks = 9,
     reconnectTimeoutMs = 120_000,
+    standby = true,
   }: ConnectOptions = {}) {
     super();
     if (!(Number.isInteger(maxVideoTracks) && maxVideoTracks >= 0 && maxVideoTracks <= MAX_VIDEO_TRACKS))
@@ -76,7 +77,7 @@ export class Room extends EventEmitter<RoomEvents> {
         "invalid_argument",
         `maxVideoTracks=${maxVideoTracks} must be from 0 to ${MAX_VIDEO_TRACKS}`,
       );
-    this.options = { videoCodec, degradationPreference, maxVideoTracks, reconnectTimeoutMs };
+    this.options = { videoCodec, degradationPreference, maxVideoTracks, reconnectTimeoutMs, standby };
     this.subscriptions = new Subscriptions(this, maxVideoTracks, (view) => {
       this.view = view;
       this.client?.setView(view);
@@ -104,6 +105,11 @@ export class Room extends EventEmitter<RoomEvents> {
     return this.client?.getStandbyUrls() ?? [];
   }
 
+  /** Whether an idle connection to a second node is ready to take over. */
+  get hasStandby(): boolean {
+    return this.client?.hasStandby() ?? false;
+  }
+
   /** Resolves once the call has admitted the participant. After a rejection, it may be called again. */
   async connect(url: string, token: TokenSource): Promise<void> {
     if (this.state !== "new")
@@ -115,6 +121,7 @@ export class Room extends EventEmitter<RoomEvents> {
         this.state = "reconnecting";
         this.emit("reconnecting");
       },
+      onSwitching: () => this.subscriptions.freezeTracks(),
       onRecovered: () => {
         this.state = "connected";
         this.emit("reconnected");
@@ -203,7 +210,7 @@ export class Room extends EventEmitter<RoomEvents> {
     // The node of a new connection reports an error again.
     for (const kind of this.errorsByKind.keys()) this.setLocalTrackError(kind, undefined);
     const isFailover = this.state === "reconnecting";
-    const isHandover = this.state === "connected";
+    const isMove = this.state === "connected";
     this.state = "connected";
     this.nodeId = joined.node_id;
     Object.assign(this.localParticipant, convertToParticipantInfo(joined), {
@@ -217,12 +224,12 @@ export class Room extends EventEmitter<RoomEvents> {
     media.observeConnection(updateMediaState);
     updateMediaState();
     this.playAudio(media.getAudioTracks());
-    if (!isFailover && !isHandover) return;
+    if (!isFailover && !isMove) return;
     // The new node reports only tiles that are late.
     this.emit("lateTilesChanged", []);
-    if (isHandover) return;
+    if (isMove) return;
     this.participants.delayRemovals();
-    this.subscriptions.applySlots([]);
+    this.subscriptions.clearUnfrozenTracks();
     this.emit("reconnected");
   }
 

@@ -40,6 +40,11 @@ export class SilenceDetector {
       this.roundTripsMs = [...this.roundTripsMs, this.messageTime - pingTime].slice(-ROUND_TRIP_SAMPLE_COUNT);
   }
 
+  /** For a ping that this object has not sent. */
+  recordPing(): void {
+    this.pingTimes.push(performance.now());
+  }
+
   getRoundTripMs(): number {
     return Math.min(...this.roundTripsMs);
   }

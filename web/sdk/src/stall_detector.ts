@@ -1,5 +1,18 @@
 type Stats = RTCIceCandidatePairStats & RTCTransportStats & RTCSentRtpStreamStats & { selected?: boolean };
 
+function listEntries(report: RTCStatsReport): Stats[] {
+  const entries: Stats[] = [];
+  report.forEach((entry: Stats) => entries.push(entry));
+  return entries;
+}
+
+export function findSelectedPair(report: RTCStatsReport): RTCIceCandidatePairStats | undefined {
+  const entries = listEntries(report);
+  const pairId = entries.find(({ type }) => type === "transport")?.selectedCandidatePairId;
+  // Firefox marks the pair itself.
+  return entries.find(({ id, selected }) => id === pairId || selected);
+}
+
 /**
  * Detects a blocked media path seconds before the browser's ICE agent does. The node answers each ICE check, and
  * reports on the RTP that it receives once per second.
@@ -16,11 +29,8 @@ export class StallDetector {
 
   /** Call at intervals of at least a second. */
   handleStats(report: RTCStatsReport): void {
-    const entries: Stats[] = [];
-    report.forEach((entry: Stats) => entries.push(entry));
-    const pairId = entries.find(({ type }) => type === "transport")?.selectedCandidatePairId;
-    // Firefox marks the pair itself.
-    const pair = entries.find(({ id, selected }) => id === pairId || selected);
+    const entries = listEntries(report);
+    const pair = findSelectedPair(report);
     const receivedCount = (pair?.bytesReceived ?? 0) + (pair?.responsesReceived ?? 0);
     const sentCount = entries
       .filter(({ type }) => type === "outbound-rtp")

@@ -58,12 +58,28 @@ export class Subscriptions {
     this.viewTimer ??= setTimeout(() => this.updateView(), Math.max(delayMs, 0));
   };
 
+  /** Call before the connection closes. The next `applySlots` ends it. */
+  freezeTracks(): void {
+    clearTimeout(this.slotTimer);
+    for (const track of this.tracksById.values()) track.freeze();
+  }
+
+  /** For a new connection that has assigned no slot yet. */
+  clearUnfrozenTracks(): void {
+    if (![...this.tracksById.values()].some((track) => track.isFrozen)) this.applySlots([]);
+  }
+
   /** `media` is undefined once there is no connection. */
   applySlots(slots: Slot[], media?: MediaConnection): void {
     clearTimeout(this.slotTimer);
     let isWaiting = false;
     for (const track of this.tracksById.values()) {
       const slot = slots.find(({ source }) => source === track.id);
+      // An element is empty until the first frame of a new track. A static screen may have no second one.
+      if (track.isFrozen && track.source !== "screen" && slot?.height && !media?.hasDelivered(slot.mid)) {
+        isWaiting = true;
+        continue;
+      }
       const slotTrack = slot && media?.getSlotTrack(slot.mid, slot.substitute ?? slot.source);
       isWaiting ||= slot !== undefined && !slotTrack;
       track.setMediaStreamTrack(slotTrack ?? null);

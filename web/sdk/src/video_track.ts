@@ -3,6 +3,9 @@ export class VideoTrack {
   protected readonly elements = new Set<HTMLVideoElement>();
   private currentTrack: MediaStreamTrack | null = null;
 
+  /** @internal Set from `freeze` until the next `setMediaStreamTrack`. */
+  isFrozen = false;
+
   /** Null while there is no video. */
   get mediaStreamTrack(): MediaStreamTrack | null {
     return this.currentTrack;
@@ -31,8 +34,15 @@ export class VideoTrack {
     return detachedElements;
   }
 
+  /** @internal Keeps the last picture. An element would turn black when its track ends. */
+  freeze(): void {
+    this.isFrozen = this.currentTrack !== null;
+    if (this.isFrozen) for (const element of this.elements) element.pause();
+  }
+
   /** @internal */
   setMediaStreamTrack(track: MediaStreamTrack | null): void {
+    this.isFrozen = false;
     if (track === this.currentTrack) return;
     this.currentTrack = track;
     for (const element of this.elements) this.updateElement(element);
