@@ -23,3 +23,9 @@ A node offered one slot per 0.36 core, a figure from before [its own encoder](h2
 also covers the 0.35. Without AVX2 it is 0.40, calculated by adding OpenH264's extra 0.116; the old value was too low for those machines.
 
 Sizing for nine rooms would leave two thirds of a usual node idle. The limit on the measured encoder load refuses such composites instead.
+
+## The mean after all
+
+That default was the worst case, so a node with the usual mix had all its slots taken at a quarter of its cores, and no faster codec could become admitted calls. The node also refuses by its
+measured encoder load, which makes the slots a second limit. So the default now assumes 0.15 core, as `ronde plan` does: the mix's mean is 0.08 to 0.09, and 0.14 on a slow host.
+The worst case, 0.25 with the present codecs, still bounds the renditions that start before their cost is measured. Four cores offer 20 slots instead of 10.

@@ -106,11 +106,12 @@ class SipRoomTest : public ::testing::Test {
   }
 
   std::vector<StoredDialog> ListDialogs() {
+    CallRecord record;
+    for (const MetadataEntry& entry : world_.GetMetadataService().ReadRange({GetSessionPrefix("call"), true}))
+      EXPECT_TRUE(DecodeSessionEntry(entry, record));
     std::vector<StoredDialog> dialogs;
-    for (const MetadataEntry& entry :
-         world_.GetMetadataService().ReadRange({GetSessionPrefix("call"), true})) {
-      if (const auto dialog = SessionFormat::Decode(entry.value, entry.key)->dialog)
-        dialogs.push_back(*dialog);
+    for (const auto& [participant_id, session] : record.GetSessions()) {
+      if (session.dialog) dialogs.push_back(*session.dialog);
     }
     return dialogs;
   }

@@ -24,6 +24,9 @@ struct ResourceUsage {
   TimeDelta queue_delay{};
   // Of the cores that the packet path has left, the share that the encoders have used.
   double encoder_load = 0;
+  // The shares of all cores that the encoders have used, and that the packet path would use in full batches.
+  double encoder_core_share = 0;
+  double packet_path_core_share = 0;
   // How many cores can serve the packet path, less what other processes take.
   double packet_path_core_count = 1;
   LinkUsage link;

@@ -2,9 +2,21 @@
 
 #include <fmt/format.h>
 
+#include <charconv>
+
 #include "base/hash.h"
 
 namespace ronde {
+namespace {
+
+// It sorts directly after its session's key.
+constexpr std::string_view kDialogSuffix = "/dialog";
+
+std::string_view GetCiphertext(const SessionRecord* session) {
+  return session != nullptr && session->dialog ? std::string_view(session->dialog->ciphertext) : "";
+}
+
+}  // namespace
 
 std::string GetCallKey(std::string_view prefix, const CallId& call_id) {
   return fmt::format("{}{}", prefix, call_id);
@@ -42,10 +54,40 @@ std::vector<MetadataWrite> CreateCallWrites(const CallId& call_id, const CallRec
       add_write(kCreatedCallPrefix, settings->creation_time.has_value(), "");
   }
   for (const auto& [participant_id, session] : changes.sessions) {
-    writes.push_back({fmt::format("{}{:x}", GetSessionPrefix(call_id), ToInteger(participant_id)),
-                      session ? std::optional(SessionFormat::Encode(*session)) : std::nullopt});
+    const std::string key = fmt::format("{}{:x}", GetSessionPrefix(call_id), ToInteger(participant_id));
+    std::optional<SessionRecord> stored = session;
+    std::optional<std::string> ciphertext;
+    if (stored && stored->dialog) ciphertext = std::exchange(stored->dialog->ciphertext, {});
+    writes.push_back({key, stored ? std::optional(SessionFormat::Encode(*stored)) : std::nullopt});
+    if (ChangesDialogKey(record, participant_id, session))
+      writes.push_back({fmt::format("{}{}", key, kDialogSuffix), std::move(ciphertext)});
   }
   return writes;
+}
+
+bool ChangesDialogKey(const CallRecord& record, ParticipantId participant_id,
+                      const std::optional<SessionRecord>& session) {
+  return GetCiphertext(record.FindSession(participant_id)) != GetCiphertext(session ? &*session : nullptr);
+}
+
+Status DecodeSessionEntry(const MetadataEntry& entry, CallRecord& record) {
+  if (!entry.key.ends_with(kDialogSuffix)) {
+    const Result<SessionRecord> session = SessionFormat::Decode(entry.value, entry.key);
+    if (!session) return session.GetError();
+    record.SetSession(session->id, *session);
+    return kOk;
+  }
+  const std::string_view session_key(entry.key.data(), entry.key.size() - kDialogSuffix.size());
+  const std::string_view id_text = session_key.substr(session_key.rfind('/') + 1);
+  uint64_t id = 0;
+  std::from_chars(id_text.begin(), id_text.end(), id, 16);
+  const SessionRecord* stored = record.FindSession(ParticipantId{id});
+  if (stored == nullptr || !stored->dialog)
+    return Error{ErrorCode::kDataCorrupted, fmt::format("key={} has no session with a dialog", entry.key)};
+  SessionRecord session = *stored;
+  session.dialog->ciphertext = entry.value;
+  record.SetSession(session.id, session);
+  return kOk;
 }
 
 std::vector<MetadataRange> CreateCallReads(const CallId& call_id) {

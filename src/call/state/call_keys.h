@@ -5,6 +5,7 @@
 //   heads/<call_id>                      CallHead
 //   settings/<call_id>                   CallSettings, until they expire
 //   sessions/<call_id>/<participant_id>  SessionRecord
+//   sessions/<...>/dialog                its dialog's ciphertext, which a takeover need not write again
 //   outbox/<shard>/<call_id>/<sequence>  OutboxEntry, until webhook delivery deletes it
 //   active/<call_id>                     the controller, while `CallHead::IsActive`
 //   created/<call_id>                    empty, while the settings have a `creation_time`
@@ -47,6 +48,12 @@ inline uint64_t GetMinSequence(Epoch epoch) { return ToInteger(epoch) << 10; }
 // of recordings.
 std::vector<MetadataWrite> CreateCallWrites(const CallId& call_id, const CallRecord& record,
                                             const CallChanges& changes);
+
+// Whether replacing the participant's session in `record` with `session` writes or deletes its dialog key.
+bool ChangesDialogKey(const CallRecord& record, ParticipantId participant_id,
+                      const std::optional<SessionRecord>& session);
+// Adds an entry under the session prefix to `record`. Call it in the order of the keys.
+Status DecodeSessionEntry(const MetadataEntry& entry, CallRecord& record);
 
 // Reads a call's head and its settings.
 std::vector<MetadataRange> CreateCallReads(const CallId& call_id);

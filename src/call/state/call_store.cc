@@ -30,7 +30,7 @@ Revision GetHeadRevision(const MetadataResponse& response) {
 }  // namespace
 
 bool CallStore::Batch::IsFull() const {
-  return changes.sessions.size() >= kMaxSessionWriteCount || dialog_size >= kMaxDialogWriteSize ||
+  return changes.sessions.size() + dialog_count >= kMaxSessionWriteCount || dialog_size >= kMaxDialogWriteSize ||
          command_count >= kMaxCommandCount;
 }
 
@@ -154,9 +154,7 @@ Task<Status> CallStore::ReadRecord() {
   while (true) {
     const std::vector<MetadataEntry>& entries = response->reads.back();
     for (const MetadataEntry& entry : entries) {
-      const Result<SessionRecord> session = SessionFormat::Decode(entry.value, entry.key);
-      if (!session) co_return session.GetError();
-      record->SetSession(session->id, *session);
+      if (const Status status = DecodeSessionEntry(entry, *record); !status) co_return status.GetError();
     }
     if (std::ssize(entries) < kSessionPageSize) break;
     transaction.reads.back().start_after = entries.back().key;
@@ -181,9 +179,12 @@ Result<CommandResult> CallStore::AddCommand(Batch& batch, const CallCommand& com
   const CommandResult result = changes->result;
   if (changes->head.sequence == working_.head.sequence) return result;
   is_working_current_ = false;
-  changes->ApplyTo(working_);
-  for (const auto& [participant_id, session] : changes->sessions)
+  for (const auto& [participant_id, session] : changes->sessions) {
+    if (!ChangesDialogKey(working_, participant_id, session)) continue;
+    ++batch.dialog_count;
     batch.dialog_size += session && session->dialog ? session->dialog->ciphertext.size() : 0;
+  }
+  changes->ApplyTo(working_);
   batch.changes.AppendChanges(*std::move(changes));
   batch.needs_write = true;
   ++batch.command_count;

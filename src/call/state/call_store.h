@@ -76,6 +76,7 @@ class CallStore {
     CallChanges changes;
     bool needs_write = false;
     size_t command_count = 0;
+    size_t dialog_count = 0;
     size_t dialog_size = 0;  // In bytes.
     MetadataPriority priority = MetadataPriority::kNormal;
     std::map<uint64_t, Result<CommandResult>> results;  // By request number.

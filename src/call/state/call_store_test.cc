@@ -59,6 +59,30 @@ TEST_F(CallStoreTest, OutdatedStoreNeitherAdmitsNorRefusesFromItsCopy) {
   EXPECT_EQ(Execute(first_, {CreateJoin(2, "bob")})->eviction, DepartureReason::kRemoved);
 }
 
+TEST_F(CallStoreTest, ClaimKeepsADialogWithoutWritingItAgain) {
+  const NodeIdentity claimant = second_.node.membership->GetSelf().identity;
+  constexpr uint64_t kRoomCount = 600;  // Their keys fill more than a page.
+  for (uint64_t id = 1; id <= kRoomCount; ++id) {
+    auto join = CreateJoin(id, std::to_string(id));
+    join.dialog = StoredDialog{.owner = first_.node.membership->GetSelf().identity,
+                               .ciphertext = fmt::format("dialog {}", id)};
+    first_.Request({join});
+  }
+  world_.RunFor(5s);
+  const std::string key = GetSessionPrefix("call") + "1/dialog";
+  const Revision revision = metadata_.ReadRange({key}).at(0).revision;
+  ASSERT_TRUE(Execute(second_, {ClaimDialog{ParticipantId{1}, 0, claimant, 7}}));
+  EXPECT_EQ(metadata_.ReadRange({key}).at(0).revision, revision);
+  EXPECT_EQ(second_.store.FindRecord()->FindSession(ParticipantId{1})->dialog->owner, claimant);
+  for (uint64_t id = 1; id <= kRoomCount; ++id) {
+    EXPECT_EQ(second_.store.FindRecord()->FindSession(ParticipantId{id})->dialog->ciphertext,
+              fmt::format("dialog {}", id));
+  }
+  ASSERT_TRUE(Execute(second_, {ChangeSettings{.action = SettingsAction::kEnd, .ttl = 24h}}));
+  world_.RunFor(5s);
+  EXPECT_EQ(CountSessions(), 0);
+}
+
 TEST_F(CallStoreTest, RevokedNodeCommitsNothing) {
   ASSERT_TRUE(Execute(first_, {CreateJoin(1, "alice")}));
   ASSERT_TRUE(metadata_.ApplyTransaction({.writes = {{GetNodeKey(NodeId{0})}}}));

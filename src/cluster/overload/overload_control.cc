@@ -12,6 +12,8 @@ namespace {
 
 // More packets would take time that running renditions need.
 constexpr double kEncoderLimit = 0.9;
+// That of a node at its admission limit without renditions.
+constexpr double kMaxCoreLoadAfterLoss = 0.96;
 // Until the median of the encoder load includes a new rendition.
 constexpr TimeDelta kRenditionSettlingTime = 1100ms;
 // A rendition costs less until its senders have resumed.
@@ -171,6 +173,8 @@ std::optional<OverloadControl::Shortage> OverloadControl::FindShortage(ClientPri
   if (loads.network > limit) return Shortage{"network", loads.network, limit};
   if (shedder_.GetDepth() > 0) return Shortage{"capacity", 1, limit, true};
   if (loads.encoder > kEncoderLimit) return Shortage{"encoding time", loads.encoder, kEncoderLimit};
+  if (const double core_load = PredictCoreLoadAfterLoss(); core_load > kMaxCoreLoadAfterLoss)
+    return Shortage{"cores after a zone's loss", core_load, kMaxCoreLoadAfterLoss};
   if (const double mean_load = cluster.mean_load - reserved_load; mean_load > cluster_limit) {
     return Shortage{
         "cluster", mean_load, cluster_limit,
@@ -234,6 +238,22 @@ int OverloadControl::CountStartingRenditions() const {
       std::ranges::upper_bound(rendition_start_times_, scheduler_.GetNow() - kRenditionSettlingTime));
 }
 
+double OverloadControl::PredictPacketPathCoreShare() const {
+  return packet_path_core_share_.PredictUsage(client_weight_, 0);
+}
+
+// The measured load is a share of what the packet path leaves now. In a failover that is about to shrink.
+double OverloadControl::GetEncoderLimit() const {
+  const double encoder_share = encoder_core_share_.GetUsage();
+  if (encoder_share == 0) return kEncoderLimit;
+  return std::min(kEncoderLimit, (kEncoderLimit - PredictPacketPathCoreShare()) * encoder_.GetUsage() / encoder_share);
+}
+
+double OverloadControl::PredictCoreLoadAfterLoss() const {
+  const double encoder_share = encoder_core_share_.GetUsage();
+  return encoder_share == 0 ? 0 : encoder_share + PredictPacketPathCoreShare() / (1 - GetClusterCapacity().reserved_share);
+}
+
 double OverloadControl::EstimateRenditionCost(size_t rendition_count) const {
   if (rendition_count == 0) return 0;
   return std::max(encoder_.GetUsage() / static_cast<double>(rendition_count),
@@ -244,7 +264,7 @@ bool OverloadControl::HasRoomForRendition(size_t rendition_count) const {
   if (!config_.is_enabled || rendition_count == 0) return true;
   return std::min(CountStartingRenditions(), static_cast<int>(rendition_count)) <
              config_.max_starting_rendition_count &&
-         EstimateRenditionCost(rendition_count) * static_cast<double>(rendition_count + 1) <= kEncoderLimit;
+         EstimateRenditionCost(rendition_count) * static_cast<double>(rendition_count + 1) <= GetEncoderLimit();
 }
 
 int OverloadControl::CountUsableSlots(int rendition_count) const {
@@ -253,7 +273,7 @@ int OverloadControl::CountUsableSlots(int rendition_count) const {
   // Without a measured cost, a lower figure could reserve the whole node, which would then never measure one.
   if (rendition_count <= CountStartingRenditions()) return slot_count;
   double capacity = slot_count;
-  if (const double cost = EstimateRenditionCost(rendition_count); cost > 0) capacity = kEncoderLimit / cost;
+  if (const double cost = EstimateRenditionCost(rendition_count); cost > 0) capacity = GetEncoderLimit() / cost;
   return std::max(static_cast<int>(std::min<double>(capacity, slot_count)), rendition_count);
 }
 
@@ -290,6 +310,8 @@ void OverloadControl::TakeSample() {
   packet_path_.AddSample(usage.packet_path_load, client_weight_);
   link_.AddSample(bit_rate, client_weight_);
   encoder_.AddSample(usage.encoder_load, 0);
+  encoder_core_share_.AddSample(usage.encoder_core_share, 0);
+  packet_path_core_share_.AddSample(std::min(usage.packet_path_core_share, usage.packet_path_load), client_weight_);
   UpdateInferredLoads(usage);
   const Timestamp now = scheduler_.GetNow();
   std::erase_if(new_calls_, [&](const auto& entry) { return entry.second.GetGrowthWeight(now) <= 0; });
@@ -338,7 +360,7 @@ void OverloadControl::TakeSample() {
                                   capacity_, static_cast<int>(100 * MeasureCoreCost() / kMinCoreCost));
   const int used_slot_count = membership_.GetLoad(membership_.GetSelf().identity.id).slots_used;
   membership_.SetLocalRefusals(
-      encoder_.GetUsage() > kEncoderLimit ||
+      encoder_.GetUsage() > kEncoderLimit || PredictCoreLoadAfterLoss() > kMaxCoreLoadAfterLoss ||
           network_.GetLoad() > GetClusterCapacity().GetNodeAdmissionLimit(ClientPriority::kNewCall),
       !HasRoomForRendition(used_slot_count),
       membership_.GetSelf().encoder_slots - CountUsableSlots(used_slot_count));

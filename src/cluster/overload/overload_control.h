@@ -99,6 +99,12 @@ class OverloadControl {
   double GetMinClientCost() const;
   double GetLinkShare(double bits_per_second) const;
   int CountStartingRenditions() const;
+  // The share of all cores that the packet path will take once its clients' media has started.
+  double PredictPacketPathCoreShare() const;
+  // The encoder load up to which renditions are admitted.
+  double GetEncoderLimit() const;
+  // The share of all cores that the running renditions and the packet path would take after a zone's loss.
+  double PredictCoreLoadAfterLoss() const;
   double EstimateRenditionCost(size_t rendition_count) const;
   void UpdateInferredLoads(const ResourceUsage& usage);
   void TakeSample();
@@ -116,6 +122,8 @@ class OverloadControl {
   DemandForecast packet_path_;
   DemandForecast link_;  // In bits per second.
   DemandForecast encoder_;
+  DemandForecast encoder_core_share_;
+  DemandForecast packet_path_core_share_;
   std::vector<Timestamp> rendition_start_times_;
   double settled_rendition_cost_ = 0;
   Timestamp rendition_cost_expiry_time_;

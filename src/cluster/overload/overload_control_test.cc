@@ -23,6 +23,11 @@ class OverloadControlTest : public testing::Test {
                         .queue_delay = demand * client_cost_ > 1 ? 400ms : 1ms,
                         .encoder_load = encoder_load_,
                         .link = {.sent_bytes = bytes}};
+    if (encoder_core_share_ > 0) {
+      usage.encoder_core_share = encoder_core_share_;
+      usage.packet_path_core_share = usage.packet_path_load;
+      usage.encoder_load = encoder_core_share_ / (1 - usage.packet_path_load);
+    }
     if (bytes >= link_bytes) usage.link = {bytes, OverloadControl::kSampleInterval, bytes};
     if (bytes < link_bytes && 2 * bytes > link_bytes) usage.link = {bytes, 10ms, link_bytes / 10};
     if (stalled_sample_count_ == 0) return usage;
@@ -64,6 +69,7 @@ class OverloadControlTest : public testing::Test {
   double client_cost_ = 1.0 / 600;
   double bytes_per_client_ = 20'000;
   double encoder_load_ = 0;
+  double encoder_core_share_ = 0;  // If set, the encoders share one core with the packet path.
   DataRate link_rate_ = DataRate::FromKbps(10'000'000);
   int stalled_sample_count_ = 0;
   int max_starting_rendition_count_ = std::numeric_limits<int>::max();
@@ -362,6 +368,19 @@ TEST_F(OverloadControlTest, ProtectsRunningRenditions) {
   encoder_load_ = 0.95;
   world_.RunFor(2s);
   EXPECT_FALSE(control_->AdmitClient(ClientPriority::kJoin, "call"));
+}
+
+TEST_F(OverloadControlTest, LeavesRunningRenditionsTheirCoresThroughAZonesLoss) {
+  encoder_core_share_ = 0.5;
+  Start();
+  world_.RunFor(2s);
+  OfferClients(ClientPriority::kNewCall, 1, 40s);
+  const auto client_count = static_cast<int>(clients_.size());
+  EXPECT_NEAR(client_count, (0.96 - 0.5) * 600 / 1.5, 6);
+  ASSERT_TRUE(control_->HasRoomForRendition(10));
+  // A failed node's renditions arrive before the media of its clients.
+  OfferClients(ClientPriority::kResume, client_count / 2, 100ms);
+  EXPECT_FALSE(control_->HasRoomForRendition(10));
 }
 
 TEST(LinkCapacityTest, ForgetsLimitThatWasLifted) {

@@ -11,22 +11,30 @@ namespace {
 constexpr double kMaxDefaultEncoderSlots = 24;
 // The rest carries the packets of the calls that the renditions serve.
 constexpr double kEncoderCoreShare = 0.75;
-// Decoding, scaling and encoding a 720p30 composite of a speaker and five thumbnails, with two rooms, which
-// is the most expensive of the usual layouts. See journal/slots_per_core.md.
-constexpr double kOwnEncoderCoresPerSlot = 0.29;
-constexpr double kOpenH264CoresPerSlot = 0.40;
+// The cores of a slot with real pixels: the mean of the peak's mix on a slow host, and the most expensive of
+// the usual layouts, a speaker and five thumbnails with two rooms. See journal/slots_per_core.md.
+constexpr double kMeanCoresPerSlot = 0.15;
+constexpr double kMaxCoresPerSlot = 0.25;
+constexpr double kOpenH264ExtraCoresPerSlot = 0.116;
 constexpr double kPixelsPerSlotSecond = 1280.0 * 720 * 30;
 
-}  // namespace
-
-int GetDefaultEncoderSlots(double core_count, EncoderKind encoder_kind, double burn_ns_per_pixel) {
-  const double software_cores_per_slot =
-      h264::PictureEncoder::IsSupported() ? kOwnEncoderCoresPerSlot : kOpenH264CoresPerSlot;
+int CountSlots(double core_count, EncoderKind encoder_kind, double burn_ns_per_pixel, double software_cores_per_slot) {
+  if (!h264::PictureEncoder::IsSupported()) software_cores_per_slot += kOpenH264ExtraCoresPerSlot;
   const double cores_per_slot = encoder_kind == EncoderKind::kSoftware
                                     ? software_cores_per_slot
                                     : std::max(burn_ns_per_pixel * 1e-9 * kPixelsPerSlotSecond, 1e-3);
   return static_cast<int>(
       std::clamp(core_count * kEncoderCoreShare / cores_per_slot, 1.0, kMaxDefaultEncoderSlots));
+}
+
+}  // namespace
+
+int GetDefaultEncoderSlots(double core_count, EncoderKind encoder_kind, double burn_ns_per_pixel) {
+  return CountSlots(core_count, encoder_kind, burn_ns_per_pixel, kMeanCoresPerSlot);
+}
+
+int GetUnmeasuredEncoderSlots(double core_count, EncoderKind encoder_kind, double burn_ns_per_pixel) {
+  return CountSlots(core_count, encoder_kind, burn_ns_per_pixel, kMaxCoresPerSlot);
 }
 
 // Idle media threads cost little, so each core gets a loop. From five cores on, the main thread's routing

@@ -24,7 +24,7 @@ struct NodeConfig {
   std::vector<SocketAddress> monitor_addresses;
   int encoder_slots = 24;
   // What the machine's cores carry of the most expensive renditions, if they are known.
-  std::optional<int> default_encoder_slots;
+  std::optional<int> unmeasured_encoder_slots;
   EncoderKind encoder_kind = EncoderKind::kSoftware;
   double burn_ns_per_pixel = 9.5;
   MixObserver mix_observer = nullptr;
@@ -42,5 +42,7 @@ struct NodeConfig {
 // Return the defaults of a node that has `core_count` cores to itself.
 int GetDefaultEncoderSlots(double core_count, EncoderKind encoder_kind, double burn_ns_per_pixel);
 int GetDefaultMediaThreadCount(double core_count);
+// Returns how many renditions fit if each is of the most expensive usual kind.
+int GetUnmeasuredEncoderSlots(double core_count, EncoderKind encoder_kind, double burn_ns_per_pixel);
 
 }  // namespace ronde

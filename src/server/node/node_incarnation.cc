@@ -90,7 +90,7 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeyRings
       overload_({environment.measure_resources, config.link_rate, config.enable_overload_control,
                  std::bind_front(&Messenger::IsNetworkCongested, &messenger),
                  [&count = environment.counters.GetCounter("encoding_pictures_skipped")] { return count; },
-                 config.default_encoder_slots.value_or(config.encoder_slots)},
+                 config.unmeasured_encoder_slots.value_or(config.encoder_slots)},
                 environment.scheduler, membership, environment.counters),
       stream_router_(environment.scheduler, messenger, membership, environment.counters),
       recording_service_({cluster_clock, membership.GetMetadataStore(), environment.disk, messenger,
