@@ -95,6 +95,8 @@ ResourceUsage ResourceMeter::MeasureUsage() {
   usage.packet_path_core_count *= core_share_;
   usage.encoder_load = encoder_cores / std::max(core_count - (process_cores - encoder_cores),
                                                 kMinEncoderCoreShare * core_count);
+  usage.encoder_core_share = encoder_cores / core_count;
+  usage.packet_path_core_share = (total_load + main_load) / core_count;
 
   const LinkUsage link = GetLinkUsage();
   const LinkUsage previous_link = std::exchange(link_, link);

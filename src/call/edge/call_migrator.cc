@@ -19,12 +19,17 @@ constexpr size_t kMaxMovedCallSize = 32;
 // Each handover costs its target a handshake and keyframes.
 constexpr int kMaxGatheredCallsPerInterval = 4;
 constexpr double kMaxRelievedLoadPerInterval = 0.07;
+constexpr double kMaxLeavingLoad = 0.25;
 // A burst of handovers would renew the congestion.
 constexpr double kMaxRelievedLoadAfterCongestion = 0.01;
 // A call gathers only on a node below this load.
 constexpr double kMaxGatheringLoad = 0.8;
 // Relief starts this far above the limit for joins, and ends this far above the mean.
 constexpr double kReliefMargin = 0.08;
+// After a failure, a survivor above the first load gives calls to others, up to the second.
+constexpr double kFullSurvivorLoad = 0.95;
+constexpr double kMaxTargetLoad = 0.92;
+// Of a node's return or failure. Later, a full node is only slow, and keeps its clients.
 constexpr TimeDelta kReturnMemory = 60s;
 constexpr int kTargetCandidateCount = 4;
 
@@ -50,7 +55,8 @@ CallMigrator::CallMigrator(const EdgeContext& context, const OverloadControl& ov
             const Timestamp now = context_.scheduler.GetNow();
             // The nodes of a new cluster start together.
             if (now - start_time >= kMinConnectionAge) return_times_[node.identity.id] = now;
-          }})) {
+          },
+          .on_node_revoked = [this](const NodeIdentity&) { failure_time_ = context_.scheduler.GetNow(); }})) {
   if (context.placement == PlacementStrategy::kTogether) timer_.StartPeriodic(kMoveInterval);
 }
 
@@ -101,10 +107,14 @@ void CallMigrator::MoveCalls() {
   const auto is_split = [](const auto& entry) {
     return entry.second.GetState().participant_count > entry.second.CountMembers();
   };
-  if (!is_relieving_ && std::ranges::none_of(calls_, is_split)) return;
+  // The resumes have ended by then.
+  const bool is_full_survivor = !getenv("XNOREL") && return_times_.empty() && load > kFullSurvivorLoad && failure_time_ > now - kReturnMemory &&
+                                failure_time_ <= now - kHandoverDuration;
+  if (!is_relieving_ && !is_full_survivor && std::ranges::none_of(calls_, is_split)) return;
 
   const std::map<CallId, LocalCall> calls = ListLocalCalls();
-  if (is_relieving_) RelieveNode(calls);
+  if (is_relieving_) RelieveNode(calls, SelectReturnedNode(), overload_.GetClusterCapacity().mean_load);
+  if (is_full_survivor) RelieveNode(calls, SelectSurvivor(), kMaxTargetLoad);
   int gathered_count = 0;
   for (const auto& [call_id, call] : calls) {
     // A handover loses a few packets of the client's speech and a frame of its screen, so gathering waits for
@@ -141,19 +151,26 @@ void CallMigrator::GatherCall(const CallId& call_id, const LocalCall& call) {
                    });
 }
 
-void CallMigrator::RelieveNode(const std::map<CallId, LocalCall>& calls) {
+void CallMigrator::RelieveNode(const std::map<CallId, LocalCall>& calls, const NodeRecord* target, double expected_load) {
+  if (target == nullptr) return;
   const double load = overload_.GetNodeLoad();
-  double excess = load - overload_.GetClusterCapacity().mean_load;
-  for (const auto& [end_time, leaving_load] : leaving_loads_) excess -= leaving_load;
+  double total_leaving_load = 0;
+  for (const auto& [end_time, leaving_load] : leaving_loads_) total_leaving_load += leaving_load;
+  // The keyframes of that many handovers raise the load that is measured meanwhile.
+  if (total_leaving_load >= kMaxLeavingLoad) return;
+  double excess = load - expected_load - total_leaving_load;
   const bool was_congested = overload_.GetLoads().network > 0;
-  excess = std::min(excess, was_congested ? kMaxRelievedLoadAfterCongestion : kMaxRelievedLoadPerInterval);
-  const NodeRecord* target = SelectReturnedNode();
+  double allowance = was_congested ? kMaxRelievedLoadAfterCongestion : kMaxRelievedLoadPerInterval;
+  double target_load = context_.membership.GetLoad(target->identity.id).GetShare();
   for (const auto& [call_id, call] : calls) {
-    if (target == nullptr || excess <= 0) return;
-    if (!StartAttempt(call_id)) continue;
+    if (allowance <= 0) return;
     const double call_load =
         load * static_cast<double>(call.connection_ids.size()) / static_cast<double>(connections_.size());
+    // A larger call would only move the imbalance to the target.
+    if (call_load > 2 * excess || target_load + call_load > kMaxTargetLoad || !StartAttempt(call_id)) continue;
     excess -= call_load;
+    allowance -= call_load;
+    target_load += call_load;
     leaving_loads_.emplace(context_.scheduler.GetNow() + kHandoverDuration, call_load);
     context_.counters.Increment("edge_relieved_calls");
     OfferHandovers(call, *target);
@@ -172,6 +189,20 @@ const NodeRecord* CallMigrator::SelectReturnedNode() {
     if (node == nullptr || !node->IsSchedulable() || load >= min_load) continue;
     target = node;
     min_load = load;
+  }
+  return target;
+}
+
+const NodeRecord* CallMigrator::SelectSurvivor() {
+  const std::vector<NodeRecord>& nodes = context_.membership.GetSchedulableNodes();
+  const NodeRecord* target = nullptr;
+  double min_load = kMaxTargetLoad;
+  for (int index = 0; index < kTargetCandidateCount; ++index) {
+    const NodeRecord& node = nodes[context_.scheduler.GenerateRandom() % nodes.size()];
+    const NodeLoad load = context_.membership.GetLoad(node.identity.id);
+    if (load.GetShare() >= min_load || load.is_refusing_clients) continue;
+    target = &node;
+    min_load = load.GetShare();
   }
   return target;
 }

@@ -8,7 +8,8 @@
 namespace ronde {
 
 // Undoes what a failover has left, by handovers: it gathers the small calls that it has split, and gives
-// calls to a node that has returned while this one is above its admission limit.
+// calls to a node that has returned while this one is above its admission limit, or to another survivor
+// while this one is full.
 class CallMigrator {
  public:
   using Connections = std::map<uint64_t, ClientConnection>;
@@ -36,8 +37,10 @@ class CallMigrator {
   // Returns false while the call's previous attempt is too recent.
   bool StartAttempt(const CallId& call_id);
   void GatherCall(const CallId& call_id, const LocalCall& call);
-  void RelieveNode(const std::map<CallId, LocalCall>& calls);
+  // Offers calls to `target`, which may be null, until this node would be at `expected_load`.
+  void RelieveNode(const std::map<CallId, LocalCall>& calls, const NodeRecord* target, double expected_load);
   const NodeRecord* SelectReturnedNode();
+  const NodeRecord* SelectSurvivor();
   void OfferHandovers(const LocalCall& call, const NodeRecord& target);
 
   const EdgeContext& context_;
@@ -46,6 +49,7 @@ class CallMigrator {
   Connections& connections_;
   std::map<CallId, Attempts> attempts_;
   std::map<NodeId, Timestamp> return_times_;
+  Timestamp failure_time_ = Timestamp::min();  // Of the latest revocation.
   // The shares of this node's load that are being handed over, by the time when that has ended.
   std::multimap<Timestamp, double> leaving_loads_;
   bool is_relieving_ = false;

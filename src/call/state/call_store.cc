@@ -30,8 +30,8 @@ Revision GetHeadRevision(const MetadataResponse& response) {
 }  // namespace
 
 bool CallStore::Batch::IsFull() const {
-  return changes.sessions.size() + dialog_count >= kMaxSessionWriteCount || dialog_size >= kMaxDialogWriteSize ||
-         command_count >= kMaxCommandCount;
+  return changes.sessions.size() + dialog_count >= kMaxSessionWriteCount ||
+         dialog_size >= kMaxDialogWriteSize || command_count >= kMaxCommandCount;
 }
 
 CallStore::CallStore(const CallStoreContext& context, CallId call_id, Callbacks callbacks)

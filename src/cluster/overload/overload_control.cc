@@ -9,6 +9,7 @@
 
 namespace ronde {
 namespace {
+double X(const char* n, double d) { const char* v = getenv(n); return v ? atof(v) : d; }
 
 // More packets would take time that running renditions need.
 constexpr double kEncoderLimit = 0.9;
@@ -40,6 +41,10 @@ constexpr double kMaxAssumedCoreCount = 6;
 // time. Otherwise a burst would fill the node with parts of calls.
 constexpr double kMeanCallSize = 6;
 constexpr TimeDelta kCallGrowthDuration = 8s;
+// Likewise after each later participant, so that small calls do not hold room that they never use.
+const TimeDelta kMaxJoinInterval = FromSeconds(X("XJ", 2));
+const double kMaxReservedNodeLoad = X("XN", 0.85);
+const double kGrowthAllowance = X("XA", 0.08);
 
 // Sheds after 2 s of congestion. A burst of resumes ends sooner, and shedding costs messages.
 constexpr double kNetworkLoadIncrease = 0.008;
@@ -104,7 +109,9 @@ double OverloadControl::GetLinkShare(double bits_per_second) const {
 // A call's cost grows with the square of its size.
 double OverloadControl::NewCall::GetGrowthWeight(Timestamp now) const {
   const double missing_count = std::max(kMeanCallSize - client_count * client_count / kMeanCallSize, 0.0);
-  const double remaining_share = 1 - ToSeconds(now - start_time) / ToSeconds(kCallGrowthDuration);
+  double remaining_share = 1 - ToSeconds(now - start_time) / ToSeconds(kCallGrowthDuration);
+  if (client_count > 1)
+    remaining_share = std::min(remaining_share, 1 - ToSeconds(now - join_time) / ToSeconds(kMaxJoinInterval));
   return client_weight * missing_count * std::clamp(2 * remaining_share, 0.0, 1.0);
 }
 
@@ -162,20 +169,23 @@ std::optional<OverloadControl::Shortage> OverloadControl::FindShortage(ClientPri
   const double cluster_limit = cluster.GetAdmissionLimit(priority);
   const double limit = cluster.GetNodeAdmissionLimit(priority);
   // A join takes what its call has reserved.
+  const Loads loads = PredictLoads(client_weight_);
   const Loads full_loads = GetLoads();
-  const Loads loads = priority == ClientPriority::kJoin ? PredictLoads(client_weight_) : full_loads;
-  const double reserved_load =
-      std::max(full_loads.packet_path, full_loads.link) - std::max(loads.packet_path, loads.link);
+  const double full_load = std::max(full_loads.packet_path, full_loads.link);
+  const double reserved_load = full_load - std::max(loads.packet_path, loads.link);
   if (loads.packet_path > limit)
     return Shortage{"packet path", loads.packet_path, limit, packet_path_.GetUsage() <= cluster_limit};
   if (loads.link > limit)
     return Shortage{"link", loads.link, limit, GetLinkShare(link_.GetUsage()) <= cluster_limit};
+  const bool is_new_call = priority == ClientPriority::kNewCall;
+  if (is_new_call && full_load > kMaxReservedNodeLoad)
+    return Shortage{"node's new calls", full_load, kMaxReservedNodeLoad, true};
   if (loads.network > limit) return Shortage{"network", loads.network, limit};
   if (shedder_.GetDepth() > 0) return Shortage{"capacity", 1, limit, true};
   if (loads.encoder > kEncoderLimit) return Shortage{"encoding time", loads.encoder, kEncoderLimit};
   if (const double core_load = PredictCoreLoadAfterLoss(); core_load > kMaxCoreLoadAfterLoss)
     return Shortage{"cores after a zone's loss", core_load, kMaxCoreLoadAfterLoss};
-  if (const double mean_load = cluster.mean_load - reserved_load; mean_load > cluster_limit) {
+  if (const double mean_load = cluster.mean_load - (is_new_call ? std::min(reserved_load, kGrowthAllowance) : reserved_load); mean_load > cluster_limit) {
     return Shortage{
         "cluster", mean_load, cluster_limit,
         std::max(packet_path_.GetUsage(), GetLinkShare(link_.GetUsage())) < 2 * cluster_limit - limit};
@@ -225,6 +235,7 @@ Registration OverloadControl::AddClient(ClientPriority priority, const CallId& c
   if (const auto call = new_calls_.find(call_id); call != new_calls_.end()) {
     growth_weight_ -= call->second.GetGrowthWeight(now);
     ++call->second.client_count;
+    call->second.join_time = now;
     growth_weight_ += call->second.GetGrowthWeight(now);
   }
   client_weight_ += weight;
@@ -246,12 +257,15 @@ double OverloadControl::PredictPacketPathCoreShare() const {
 double OverloadControl::GetEncoderLimit() const {
   const double encoder_share = encoder_core_share_.GetUsage();
   if (encoder_share == 0) return kEncoderLimit;
-  return std::min(kEncoderLimit, (kEncoderLimit - PredictPacketPathCoreShare()) * encoder_.GetUsage() / encoder_share);
+  return std::min(kEncoderLimit,
+                  (kEncoderLimit - PredictPacketPathCoreShare()) * encoder_.GetUsage() / encoder_share);
 }
 
 double OverloadControl::PredictCoreLoadAfterLoss() const {
   const double encoder_share = encoder_core_share_.GetUsage();
-  return encoder_share == 0 ? 0 : encoder_share + PredictPacketPathCoreShare() / (1 - GetClusterCapacity().reserved_share);
+  return encoder_share == 0
+             ? 0
+             : encoder_share + PredictPacketPathCoreShare() / (1 - GetClusterCapacity().reserved_share);
 }
 
 double OverloadControl::EstimateRenditionCost(size_t rendition_count) const {
@@ -264,7 +278,8 @@ bool OverloadControl::HasRoomForRendition(size_t rendition_count) const {
   if (!config_.is_enabled || rendition_count == 0) return true;
   return std::min(CountStartingRenditions(), static_cast<int>(rendition_count)) <
              config_.max_starting_rendition_count &&
-         EstimateRenditionCost(rendition_count) * static_cast<double>(rendition_count + 1) <= GetEncoderLimit();
+         EstimateRenditionCost(rendition_count) * static_cast<double>(rendition_count + 1) <=
+             GetEncoderLimit();
 }
 
 int OverloadControl::CountUsableSlots(int rendition_count) const {
@@ -273,7 +288,8 @@ int OverloadControl::CountUsableSlots(int rendition_count) const {
   // Without a measured cost, a lower figure could reserve the whole node, which would then never measure one.
   if (rendition_count <= CountStartingRenditions()) return slot_count;
   double capacity = slot_count;
-  if (const double cost = EstimateRenditionCost(rendition_count); cost > 0) capacity = GetEncoderLimit() / cost;
+  if (const double cost = EstimateRenditionCost(rendition_count); cost > 0)
+    capacity = GetEncoderLimit() / cost;
   return std::max(static_cast<int>(std::min<double>(capacity, slot_count)), rendition_count);
 }
 
@@ -311,7 +327,8 @@ void OverloadControl::TakeSample() {
   link_.AddSample(bit_rate, client_weight_);
   encoder_.AddSample(usage.encoder_load, 0);
   encoder_core_share_.AddSample(usage.encoder_core_share, 0);
-  packet_path_core_share_.AddSample(std::min(usage.packet_path_core_share, usage.packet_path_load), client_weight_);
+  packet_path_core_share_.AddSample(std::min(usage.packet_path_core_share, usage.packet_path_load),
+                                    client_weight_);
   UpdateInferredLoads(usage);
   const Timestamp now = scheduler_.GetNow();
   std::erase_if(new_calls_, [&](const auto& entry) { return entry.second.GetGrowthWeight(now) <= 0; });
@@ -338,6 +355,7 @@ void OverloadControl::TakeSample() {
           ? 0us
           : time_without_queue_ + kSampleInterval;
   const bool is_shedding = shedder_.GetDepth() > 0;
+  if (getenv("XTRACE")) spdlog::error("N{} w={:.0f} g={:.0f} raw={:.2f} med={:.2f} pred={:.2f} mean={:.2f} link={:.2f} surge={:.2f} q={} depth={:.2f} ref={}", ToInteger(membership_.GetSelf().identity.id), client_weight_, growth_weight_, usage.packet_path_load, packet_path_.GetUsage(), GetNodeLoad(), GetClusterCapacity().mean_load, GetLinkShare(bit_rate), surge, usage.queue_delay / 1ms, shedder_.GetDepth(), counters_.GetCounter("overload_refused_new_calls")+counters_.GetCounter("overload_refused_joins"));
   if (is_shedding && !was_shedding) {
     counters_.Increment("overload_shedding_episodes");
     spdlog::warn(

@@ -87,6 +87,7 @@ class OverloadControl {
     Timestamp start_time;
     double client_weight = 0;  // Of its first client.
     int client_count = 0;
+    Timestamp join_time;  // Of its latest client.
 
     double GetGrowthWeight(Timestamp now) const;
   };

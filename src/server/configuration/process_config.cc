@@ -74,9 +74,11 @@ Result<NodeProcessConfig> LoadNodeProcessConfig(const Path& path) {
       "encoder", {kEncoderKindNames.begin(), kEncoderKindNames.end()}, ToInteger(node.encoder_kind)));
   node.burn_ns_per_pixel = reader->ReadNumber("burn_ns_per_pixel", 0, 1000, node.burn_ns_per_pixel);
   const double core_count = CountAvailableCores();
-  node.unmeasured_encoder_slots = GetUnmeasuredEncoderSlots(core_count, node.encoder_kind, node.burn_ns_per_pixel);
-  node.encoder_slots =
-      static_cast<int>(reader->ReadInteger("encoder_slots", 0, 10'000, GetDefaultEncoderSlots(core_count, node.encoder_kind, node.burn_ns_per_pixel)));
+  node.unmeasured_encoder_slots =
+      GetUnmeasuredEncoderSlots(core_count, node.encoder_kind, node.burn_ns_per_pixel);
+  node.encoder_slots = static_cast<int>(
+      reader->ReadInteger("encoder_slots", 0, 10'000,
+                          GetDefaultEncoderSlots(core_count, node.encoder_kind, node.burn_ns_per_pixel)));
   if (reader->HasKey("link_mbps"))
     node.link_rate = DataRate::FromKbps(1000 * reader->ReadInteger("link_mbps", 1, 1'000'000));
   node.enable_overload_control = reader->ReadBoolean("overload_control", true);

@@ -18,7 +18,8 @@ constexpr double kMaxCoresPerSlot = 0.25;
 constexpr double kOpenH264ExtraCoresPerSlot = 0.116;
 constexpr double kPixelsPerSlotSecond = 1280.0 * 720 * 30;
 
-int CountSlots(double core_count, EncoderKind encoder_kind, double burn_ns_per_pixel, double software_cores_per_slot) {
+int CountSlots(double core_count, EncoderKind encoder_kind, double burn_ns_per_pixel,
+               double software_cores_per_slot) {
   if (!h264::PictureEncoder::IsSupported()) software_cores_per_slot += kOpenH264ExtraCoresPerSlot;
   const double cores_per_slot = encoder_kind == EncoderKind::kSoftware
                                     ? software_cores_per_slot
