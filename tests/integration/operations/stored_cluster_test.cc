@@ -26,6 +26,8 @@ void ExpectFields(const json::value& actual, const json::value& expected, const 
     ASSERT_EQ(actual.get_array().size(), expected.get_array().size()) << path << ": " << actual;
     for (size_t index = 0; index < expected.get_array().size(); ++index)
       ExpectFields(actual.at(index), expected.at(index), fmt::format("{}[{}]", path, index));
+  } else if (expected.is_number() && actual.is_double()) {
+    EXPECT_DOUBLE_EQ(actual.get_double(), expected.to_number<double>()) << path;
   } else {
     EXPECT_EQ(actual, expected) << path;
   }
