@@ -1,1 +1,1 @@
-ronde_add_module(signalling DEPENDS ronde_auth ronde_edge Boost::json)
+ronde_add_module(signalling DEPENDS ronde_auth ronde_edge ronde_json)

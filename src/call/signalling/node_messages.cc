@@ -1,9 +1,9 @@
 #include "call/signalling/node_messages.h"
 
-#include <boost/json/parse.hpp>
 #include <boost/json/serialize.hpp>
 #include <boost/json/value.hpp>
 
+#include "base/json/json_object.h"
 #include "call/protocol/access_json.h"
 #include "call/signalling/client_messages.h"
 
@@ -158,7 +158,12 @@ std::string FormatData(const DataMessage& message) {
 std::string FormatResponse(uint32_t request_id, const Status& status, std::string_view result) {
   json::object fields = status ? json::object() : ConvertError(status.GetError());
   fields["request_id"] = request_id;
-  if (!result.empty()) fields["result"] = json::parse(result);
+  if (!result.empty()) {
+    Result<json::object> object = ParseJsonObject(result, "the result");
+    if (!object)
+      return FormatResponse(request_id, Error{ErrorCode::kInternal, object.GetError().message}, {});
+    fields["result"] = *std::move(object);
+  }
   return FormatMessage(status ? "done" : "error", std::move(fields));
 }
 

@@ -3,12 +3,12 @@
 #include <fmt/format.h>
 
 #include <boost/algorithm/string/predicate.hpp>
-#include <boost/json/parse.hpp>
 #include <boost/json/serialize.hpp>
 #include <boost/url/parse.hpp>
 #include <optional>
 
 #include "base/auth/cluster_keys.h"
+#include "base/json/json_object.h"
 #include "gateway/api/route_permissions.h"
 
 namespace ronde {
@@ -97,12 +97,9 @@ bool HasApiKey(const HttpRequest& request, const KeyRing& api_key) {
 
 Result<boost::json::object> ApiRequest::ParseJsonBody() const {
   constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
-  boost::json::error_code error;
-  boost::json::value value = boost::json::parse(
-      std::string_view(body).substr(body.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0), error);
-  if (value.is_object()) return std::move(value.get_object());
-  return Error{ErrorCode::kInvalidArgument,
-               fmt::format("the request body must be a JSON object{}", error ? ": " + error.message() : "")};
+  return ParseJsonObject(
+      std::string_view(body).substr(body.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0),
+      "the request body");
 }
 
 Status ApiRequest::CheckNoParameters(std::initializer_list<std::string_view> known_names) const {

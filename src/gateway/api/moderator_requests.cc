@@ -2,13 +2,13 @@
 
 #include <fmt/format.h>
 
-#include <boost/json/parse.hpp>
 #include <boost/json/serialize.hpp>
 #include <boost/url/encode.hpp>
 #include <boost/url/rfc/unreserved_chars.hpp>
 #include <ranges>
 
 #include "base/enumerators.h"
+#include "base/json/json_object.h"
 #include "base/tenant.h"
 
 namespace ronde {
@@ -81,7 +81,9 @@ Result<HttpRequest> CreateApiRequest(const ModeratorRequest& request) {
     return Error{ErrorCode::kInvalidArgument, fmt::format("action={} takes {} identity", action->name,
                                                           action->has_identity ? "an" : "no")};
   }
-  json::object body = json::parse(request.body).as_object();
+  Result<json::object> fields = ParseJsonObject(request.body, "body");
+  if (!fields) return fields.GetError();
+  json::object& body = *fields;
   if (body.contains("ttl_s")) return Error{ErrorCode::kPermissionDenied, "only the server API may set ttl_s"};
   if (const Status status = CheckDestinations(request.call_id, body); !status) return status.GetError();
 
@@ -111,7 +113,9 @@ Result<HttpRequest> CreateApiRequest(const ModeratorRequest& request) {
 
 Result<std::string> ReadResponse(const HttpResponse& response, bool has_result) {
   if (response.status == 200) return has_result ? response.body : "";
-  const json::object fields = json::parse(response.body).at("error").as_object();
+  const Result<json::object> body = ParseJsonObject(response.body, "the API's response");
+  if (!body) return body.GetError();
+  const json::object& fields = body->at("error").as_object();
   Error error{ErrorCode::kInternal, std::string(fields.at("message").as_string())};
   for (int code = 0; code < enumerators::CountEnumerators<ErrorCode>(); ++code) {
     if (fields.at("code").as_string() == GetName(static_cast<ErrorCode>(code)))

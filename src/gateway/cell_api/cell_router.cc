@@ -1,8 +1,8 @@
 #include "gateway/cell_api/cell_router.h"
 
-#include <boost/json/parse.hpp>
 #include <boost/json/serialize.hpp>
 
+#include "base/json/json_object.h"
 #include "base/tenant.h"
 #include "call/protocol/control_plane_error.h"
 #include "gateway/api/integer_parameter.h"
@@ -40,12 +40,22 @@ size_t GetLimit(const ApiRequest& request) {
   return limit ? *limit : PageQuery().limit;
 }
 
+// Returns null if the body is not a JSON object.
+json::value ParseBody(const HttpResponse& response) {
+  Result<json::object> body = ParseJsonObject(response.body, "the response");
+  return body ? json::value(*std::move(body)) : json::value();
+}
+
+bool HasField(const HttpResponse& response, std::string_view pointer, std::string_view expected_value) {
+  json::error_code error;
+  const json::value body = ParseBody(response);
+  const json::value* field = body.find_pointer(pointer, error);
+  return field != nullptr && *field == json::value(expected_value);
+}
+
 bool HasCause(const HttpResponse& response, const Error& error) {
-  if (response.status != MakeErrorResponse(error).status) return false;
-  json::error_code code;
-  const json::value body = json::parse(response.body, code);
-  const json::value* cause = body.find_pointer("/error/cause", code);
-  return cause != nullptr && *cause == error.cause.c_str();
+  return response.status == MakeErrorResponse(error).status &&
+         HasField(response, "/error/cause", error.cause);
 }
 
 void AddCellFields(json::object& object, const CellRecord& cell) {
@@ -140,9 +150,9 @@ CellRouter::Response CellRouter::RunAtHome(HttpRequest original, CallId call_id,
     Result<HttpResponse> response = co_await forwarder_.RunInCell(cell.id, original, call);
     if (response ? HasCause(*response, wrong_home) : IsWrongHome(response.GetError())) continue;
     if (!response || response->status != 200) co_return response;
-    json::object body = json::parse(response->body).as_object();
-    if (!body.contains("controller_node")) co_return response;
-    AddCellFields(body, cell);
+    json::value body = ParseBody(*response);
+    if (!body.is_object() || !body.get_object().contains("controller_node")) co_return response;
+    AddCellFields(body.get_object(), cell);
     co_return MakeJsonResponse(body);
   }
   co_return wrong_home;
@@ -187,7 +197,7 @@ CellRouter::Response CellRouter::StopRecording(HttpRequest original, std::string
   const Result<HttpResponse> found = co_await SearchCells(original, id);
   // The home may have a continuation that is still recording.
   if (!at_home && found && found->status == 200 &&
-      json::parse(found->body).at("stop_reason") == json::value(GetName(StopReason::kCellLost)))
+      HasField(*found, "/stop_reason", GetName(StopReason::kCellLost)))
     co_return at_home;
   co_return found;
 }
@@ -238,9 +248,10 @@ CellRouter::Response CellRouter::GetUsage(HttpRequest original, ApiRequest reque
   if (retired_cells.empty() || !response || response->status != 200) co_return response;
   const Result<json::object> retired_usage = co_await GetRetiredUsage(context_, request, retired_cells);
   if (!retired_usage) co_return retired_usage.GetError();
-  json::object usage = json::parse(response->body).as_object();
-  MergeFields(usage, *retired_usage);
-  co_return MakeJsonResponse(usage);
+  Result<json::object> usage = ParseJsonObject(response->body, "the usage of the cells");
+  if (!usage) co_return Error{ErrorCode::kInternal, usage.GetError().message};
+  MergeFields(*usage, *retired_usage);
+  co_return MakeJsonResponse(*usage);
 }
 
 CellRouter::Response CellRouter::RunInAllCells(HttpRequest original, const ListingFormat* format,
@@ -263,7 +274,9 @@ CellRouter::Response CellRouter::RunInAllCells(HttpRequest original, const Listi
       unreachable_cells.emplace_back(cell.name);
       continue;
     }
-    pages.push_back(json::parse(response->body).as_object());
+    Result<json::object> page = ParseJsonObject(response->body, "the response of cell=" + cell.name);
+    if (!page) co_return Error{ErrorCode::kInternal, page.GetError().message};
+    pages.push_back(*std::move(page));
     if (format == nullptr) continue;
     for (json::value& item : pages.back().at(format->items_field).as_array())
       AddCellFields(item.as_object(), cell);

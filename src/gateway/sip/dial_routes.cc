@@ -119,7 +119,8 @@ DialRoutes::Response DialRoutes::StartDial(ApiRequest request) {
   const CommandRequest::Action begin = *command;
   const Result<CommandResponse> response = co_await ExecuteCommand(context_, call_id, begin);
   if (!response) co_return response.GetError();
-  RONDE_CHECK(response->dial);
+  if (!response->dial)
+    co_return Error{ErrorCode::kConflict, "the dial that this request repeats has expired"};
   co_return DescribeDial(request, response->dial);
 }
 

@@ -1,0 +1,1 @@
+ronde_add_module(json DEPENDS ronde_base Boost::json)
