@@ -7,7 +7,8 @@
 
 namespace ronde {
 
-// One codec's encoder. It neither drops a frame nor chooses a keyframe by itself.
+// One codec's encoder. It neither drops a frame nor chooses a keyframe by itself. With a format that its
+// library refuses, each `EncodeImage` fails.
 class CodecEncoder {
  public:
   CodecEncoder() = default;

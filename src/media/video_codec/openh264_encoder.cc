@@ -40,12 +40,17 @@ class OpenH264Encoder : public CodecEncoder {
     layer.uiColorPrimaries = CP_SMPTE170M;
     layer.uiTransferCharacteristics = TRC_SMPTE170M;
     layer.uiColorMatrix = CM_SMPTE170M;
-    RONDE_CHECK(encoder_->InitializeExt(&parameters) == 0);
+    initialization_status_ = encoder_->InitializeExt(&parameters);
   }
   ~OpenH264Encoder() override { WelsDestroySVCEncoder(encoder_); }
 
   Result<ByteView> EncodeImage(const ImageView& image, std::span<const Rectangle> /*changed_areas*/,
                                const FrameStamp& stamp) override {
+    if (initialization_status_ != 0) {
+      return Error{ErrorCode::kInvalidArgument,
+                   fmt::format("OpenH264 refuses width={} height={} frame_rate={} with status={}",
+                               image.width, image.height, frame_rate_, initialization_status_)};
+    }
     const SSourcePicture input{.iColorFormat = videoFormatI420,
                                .iStride = {image.strides[0], image.strides[1], image.strides[2]},
                                .pData = {image.planes[0], image.planes[1], image.planes[2]},
@@ -73,6 +78,7 @@ class OpenH264Encoder : public CodecEncoder {
  private:
   const int frame_rate_;
   ISVCEncoder* encoder_ = nullptr;
+  int initialization_status_ = 0;
   Bytes access_unit_;
 };
 

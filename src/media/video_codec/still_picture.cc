@@ -9,7 +9,7 @@
 namespace ronde {
 namespace {
 
-// OpenH264's limits.
+// About OpenH264's limits. It also refuses sizes that exceed them once rounded up to whole macroblocks.
 constexpr int kMinDimension = 16;
 constexpr int kMaxDimension = 4096;
 constexpr int kMaxPixelCount = 4096 * 2304;

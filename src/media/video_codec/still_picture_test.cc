@@ -40,5 +40,19 @@ TEST(StillPictureTest, RefusesUndecodableFramesAndSizesBeyondTheEncoders) {
   EXPECT_THAT(EncodeStillPicture({&small, 1}).GetError().message, testing::HasSubstr("width=8"));
 }
 
+TEST(StillPictureTest, EncodersRefuseAFormatThatTheirLibraryRefuses) {
+  // It has fewer pixels than 4096 x 2304, and more macroblocks.
+  const Image image(3840, 2456);
+  FillImage(image.GetView(), kBlack);
+  const FrameStamp stamp{.is_keyframe = true};
+  const DataRate rate = DataRate::FromKbps(4000);
+  EXPECT_THAT(CreateOpenH264Encoder({3840, 2456, 5, 1, rate})
+                  ->EncodeImage(image.GetView(), {}, stamp)
+                  .GetError()
+                  .message,
+              testing::HasSubstr("width=3840 height=2456"));
+  EXPECT_FALSE(CreateVp8Encoder({20'000, 16, 5, 1, rate})->EncodeImage(image.GetView(), {}, stamp));
+}
+
 }  // namespace
 }  // namespace ronde

@@ -46,7 +46,7 @@ class Vp8Encoder : public CodecEncoder {
       config.ts_target_bitrate[layer] = format.GetBitrate(layer).GetKbps();
       config.ts_rate_decimator[layer] = 1 << (format.temporal_layer_count - 1 - layer);
     }
-    RONDE_CHECK(vpx_codec_enc_init(&context_, vpx_codec_vp8_cx(), &config, 0) == VPX_CODEC_OK);
+    initialization_status_ = vpx_codec_enc_init(&context_, vpx_codec_vp8_cx(), &config, 0);
     vpx_codec_control(&context_, VP8E_SET_CPUUSED, kCpuUsed);
     vpx_codec_control(&context_, VP8E_SET_MAX_INTRA_BITRATE_PCT, kMaxKeyframeSizePercent);
   }
@@ -54,6 +54,11 @@ class Vp8Encoder : public CodecEncoder {
 
   Result<ByteView> EncodeImage(const ImageView& image, std::span<const Rectangle> /*changed_areas*/,
                                const FrameStamp& stamp) override {
+    if (initialization_status_ != VPX_CODEC_OK) {
+      return Error{ErrorCode::kInvalidArgument,
+                   fmt::format("libvpx refuses width={} height={} or their rates with status={}", image.width,
+                               image.height, static_cast<int>(initialization_status_))};
+    }
     vpx_image_t input;
     vpx_img_wrap(&input, VPX_IMG_FMT_I420, image.width, image.height, 1, image.planes[0]);
     std::ranges::copy(image.planes, input.planes);
@@ -76,6 +81,7 @@ class Vp8Encoder : public CodecEncoder {
 
  private:
   vpx_codec_ctx_t context_{};
+  vpx_codec_err_t initialization_status_ = VPX_CODEC_OK;
   uint32_t layer_1_frame_number_ = 0;
 };
 
