@@ -89,7 +89,8 @@ class Session : public std::enable_shared_from_this<Session> {
                             });
   }
 
-  // The body is paid for before it is read, which bounds the memory that one client can hold.
+  // A body of known size is paid for before it is read, and a chunked one as it arrives. That bounds the
+  // memory that one client can hold.
   void HandleHeader() {
     const HttpRequestHeader& header = parser_->get();
     for (auto [line, end] = header.equal_range(http::field::transfer_encoding); line != end; ++line) {
@@ -100,10 +101,8 @@ class Session : public std::enable_shared_from_this<Session> {
     if (const auto coding = header[http::field::content_encoding];
         !coding.empty() && !beast::iequals(coding, "identity"))
       return RefuseRequest(415, "the request body must have no Content-Encoding");
-    const uint64_t body_size =
-        parser_->chunked() ? HttpServer::kMaxBodySize : parser_->content_length().value_or(0);
-    if (const Status status = take_tokens_(static_cast<int>(1 + body_size / kBodyBytesPerToken)); !status)
-      return RefuseRequest(429, status.GetError().message);
+    taken_token_count_ = 0;
+    if (!TakeTokensForBody(parser_->content_length().value_or(0))) return;
     if (parser_->is_done()) return DispatchRequest();
     if (header.version() < 11 || !beast::iequals(header[http::field::expect], "100-continue"))
       return ReadBody();
@@ -113,11 +112,23 @@ class Session : public std::enable_shared_from_this<Session> {
                       });
   }
 
+  // Refuses the request, and returns false, if the client has too few tokens.
+  bool TakeTokensForBody(uint64_t body_size) {
+    const int token_count = static_cast<int>(1 + body_size / kBodyBytesPerToken) - taken_token_count_;
+    if (token_count <= 0) return true;
+    taken_token_count_ += token_count;
+    const Status status = take_tokens_(token_count);
+    if (!status) RefuseRequest(429, status.GetError().message);
+    return status.IsOk();
+  }
+
   void ReadBody() {
-    http::async_read(stream_, buffer_, *parser_,
-                     [self = shared_from_this()](beast::error_code error, size_t) {
-                       error ? self->HandleReadError(error) : self->DispatchRequest();
-                     });
+    http::async_read_some(stream_, buffer_, *parser_,
+                          [self = shared_from_this()](beast::error_code error, size_t) {
+                            if (error) return self->HandleReadError(error);
+                            if (!self->TakeTokensForBody(self->parser_->get().body().size())) return;
+                            self->parser_->is_done() ? self->DispatchRequest() : self->ReadBody();
+                          });
   }
 
   void HandleReadError(beast::error_code error) {
@@ -194,6 +205,7 @@ class Session : public std::enable_shared_from_this<Session> {
   EventLoop& loop_;
   const ServiceInvoker invoke_service_;
   const TokenSource take_tokens_;
+  int taken_token_count_ = 0;  // For the current request.
   NetworkStream stream_;
   // It also bounds the size line and the trailer of a chunked body.
   beast::flat_buffer buffer_{4 * HttpServer::kMaxHeaderSize};

@@ -1,5 +1,6 @@
 #include "platform/http_server.h"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include <boost/asio/read.hpp>
@@ -151,6 +152,19 @@ TEST_F(HttpServerTest, RefusesAClientAboveItsRate) {
   EXPECT_THAT(admitted_count, ::testing::AllOf(::testing::Ge(98), ::testing::Lt(1000)));
   EXPECT_THAT(send_body(HttpServer::kMaxBodySize).body,
               ::testing::ContainsRegex("resource_exhausted.*127.0.0.1 exceeds 1 requests"));
+}
+
+TEST_F(HttpServerTest, ChargesAChunkedBodyByItsSize) {
+  server = *HttpServer::Start(loop, {address.ip}, *this, {}, {.rate = {1, 20}, .is_loopback_exempt = false});
+  address = server->GetLocalAddress();
+  const auto send_chunk = [&](size_t size) {
+    return ExchangeText(
+        {fmt::format("POST / HTTP/1.1\r\nHost: a\r\nConnection: close\r\nTransfer-Encoding: "
+                     "chunked\r\n\r\n{:x}\r\n{}\r\n0\r\n\r\n",
+                     size, std::string(size, 'x'))});
+  };
+  for (int index = 0; index < 4; ++index) EXPECT_THAT(send_chunk(100), ::testing::StartsWith("HTTP/1.1 201"));
+  EXPECT_THAT(send_chunk(200'000), ::testing::StartsWith("HTTP/1.1 429"));
 }
 
 TEST_F(HttpServerTest, CountsAWebSocketAsAConnectionUntilItCloses) {
