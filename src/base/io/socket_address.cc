@@ -31,7 +31,8 @@ Result<SocketAddress> SocketAddress::Parse(std::string_view text) {
 }
 
 Result<SocketAddress> SocketAddress::FromIp(std::string_view ip_text, uint16_t port) {
-  const std::string terminated_text(ip_text);
+  // inet_pton would ignore the text after a NUL.
+  const std::string terminated_text(ip_text.find('\0') == std::string_view::npos ? ip_text : "");
   in_addr ipv4{};
   if (inet_pton(AF_INET, terminated_text.c_str(), &ipv4) == 1) return FromIpv4(ntohl(ipv4.s_addr), port);
   SocketAddress address{.port = port};

@@ -45,6 +45,18 @@ TEST(DialTargetTest, RefusesTextThatAProxyCouldReadAsAnotherDestination) {
     EXPECT_FALSE(DialPattern::Parse(pattern)) << pattern;
 }
 
+TEST(DialTargetTest, RefusesTextAfterANulInAnAddress) {
+  using namespace std::string_view_literals;
+  EXPECT_FALSE(DialTarget::Parse("sip:a@[::ffff:10.0.0.1\0 SIP/2.0\r\n]"sv));
+  EXPECT_FALSE(DialTarget::Parse("sip:a@10.0.0.1\0.example"sv));
+  EXPECT_FALSE(IpNetwork::Parse("10.0.0.1\0x"sv));
+}
+
+TEST(SipRequestLineTest, StaysOneLineOfThreeFields) {
+  const SipMessage request{.method = "BYE", .request_uri = {"sip:a SIP/2.0\r\nINVITE"}};
+  EXPECT_THAT(request.ToString(), testing::StartsWith("BYE sip:aSIP/2.0INVITE SIP/2.0\r\n"));
+}
+
 // The example of RFC 7616, section 3.9.1.
 TEST(DigestResponseTest, ComputesTheExamplesOfTheStandard) {
   const SipMessage request{.method = "GET",

@@ -223,7 +223,9 @@ Result<SipMessage> SipMessage::Parse(std::string_view text, const SocketAddress&
 }
 
 std::string SipMessage::ToString() const {
-  std::string text = IsRequest() ? fmt::format("{} {} SIP/2.0\r\n", method, request_uri.text)
+  std::string uri = request_uri.text;
+  std::erase_if(uri, [](char character) { return IsControlCharacter(character) || character == ' '; });
+  std::string text = IsRequest() ? fmt::format("{} {} SIP/2.0\r\n", method, uri)
                                  : fmt::format("SIP/2.0 {} {}\r\n", status, GetSipReasonPhrase(status));
   const auto append_header = [&text](std::string_view name, std::string value) {
     std::erase_if(value, IsControlCharacter);
