@@ -1,5 +1,7 @@
 #include "call/protocol/call_settings.h"
 
+#include <algorithm>
+
 #include "call/protocol/pin_identity.h"
 
 namespace ronde {
@@ -31,13 +33,10 @@ Error MakeEvictionError(DepartureReason reason) {
 }
 
 void JoinCredentials::AddCredentials(const JoinCredentials& other) {
-  // Bounds a call's head. Most calls have one PIN.
-  constexpr size_t kMaxPinHashCount = 16;
   expiry_time = std::max(expiry_time, other.expiry_time);
   for (const uint64_t hash : other.pin_hashes) {
-    if (pin_hashes.size() == kMaxPinHashCount && !pin_hashes.contains(hash))
-      pin_hashes.erase(pin_hashes.begin());
-    pin_hashes.insert(hash);
+    if (pin_hashes.size() < kMaxPinHashCount && std::ranges::count(pin_hashes, hash) == 0)
+      pin_hashes.push_back(hash);
   }
 }
 

@@ -29,8 +29,11 @@ Error MakeEvictionError(DepartureReason reason);
 
 // What one or several participants have joined with.
 struct JoinCredentials {
-  WallTime expiry_time;  // Of a join token or digest credentials.
-  std::set<uint64_t> pin_hashes;
+  // Bounds a call's head. A list of this size may lack some PINs.
+  static constexpr size_t kMaxPinHashCount = 1024;
+
+  WallTime expiry_time;              // Of a join token or digest credentials.
+  std::vector<uint64_t> pin_hashes;  // In the order of their first use.
 
   void AddCredentials(const JoinCredentials& other);
   bool operator==(const JoinCredentials&) const = default;
@@ -42,9 +45,11 @@ struct Removal {
   uint64_t sequence = 0;
   // The removal lasts until they expire. Their PINs admit no new session.
   JoinCredentials credentials;
+  // Nor do this many of the first PINs in `CallHead::credentials`, or any PIN if that list was full.
+  uint32_t used_pin_count = 0;
 
   bool operator==(const Removal&) const = default;
-  RONDE_SERIALIZE(sequence, credentials)
+  RONDE_SERIALIZE(sequence, credentials, used_pin_count)
 };
 
 // What the server API has decided about one call. Only `ApplyCommand` changes it. The controller passes it on

@@ -8,7 +8,7 @@ namespace ronde {
 namespace {
 
 Participant CreatePinCaller(uint64_t random_id, uint64_t session_number) {
-  const ParticipantId id = CreatePinParticipantId(ParticipantId{random_id << 40}, "sip:room@example.com");
+  const ParticipantId id = CreatePinParticipantId(ParticipantId{random_id << 40}, /*caller_hash=*/7);
   return {.id = id, .identity = FormatPinIdentity(id), .session_number = session_number};
 }
 

@@ -4,8 +4,6 @@
 
 #include <charconv>
 
-#include "base/hash.h"
-
 namespace ronde {
 namespace {
 
@@ -15,10 +13,9 @@ constexpr uint64_t kCallerHashMask = (1 << 18) - 1;
 
 }  // namespace
 
-ParticipantId CreatePinParticipantId(ParticipantId random_id, std::string_view caller) {
+ParticipantId CreatePinParticipantId(ParticipantId random_id, uint64_t caller_hash) {
   // The hash is never zero, and so neither is the ID.
-  return ParticipantId{(ToInteger(random_id) & ~kCallerHashMask) |
-                       (1 + ComputeHash(AsBytes(caller)) % kCallerHashMask)};
+  return ParticipantId{(ToInteger(random_id) & ~kCallerHashMask) | (1 + caller_hash % kCallerHashMask)};
 }
 
 std::string FormatPinIdentity(ParticipantId participant_id) {

@@ -1,7 +1,7 @@
 #pragma once
 
 // A PIN proves no identity, so each call of its holder has a new one, "sip-<participant ID>". The ID's low
-// bits are a hash of the caller, by which a removal recognises the caller's later calls.
+// bits are a keyed hash of the caller and the call, by which a removal recognises the caller's later calls.
 
 #include <optional>
 #include <string>
@@ -10,7 +10,7 @@
 
 namespace ronde {
 
-ParticipantId CreatePinParticipantId(ParticipantId random_id, std::string_view caller);
+ParticipantId CreatePinParticipantId(ParticipantId random_id, uint64_t caller_hash);
 std::string FormatPinIdentity(ParticipantId participant_id);
 // These return nothing for any other kind of identity.
 std::optional<ParticipantId> ParsePinIdentity(std::string_view identity);

@@ -58,7 +58,8 @@ Result<bool> DecideEntry(Transition& transition, const JoinCall& command) {
   if (is_moved && participant.move_number < settings.min_session_number)
     return refuse(DepartureReason::kCallEnded);
   // A room that is moved has dialled before, and so stays like one that is in the call.
-  if (!is_moved && IsPinRemoved(settings, command.credentials)) return refuse(DepartureReason::kRemoved);
+  if (!is_moved && IsPinRemoved(transition.record, command.credentials))
+    return refuse(DepartureReason::kRemoved);
   // A source that only a host has forbidden is dropped like a muted one, since the client could not know.
   if (!(command.required_permissions - participant.permissions - access.permissions).IsEmpty()) {
     return Error{

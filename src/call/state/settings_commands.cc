@@ -31,11 +31,13 @@ void SetLayout(Transition& transition, const ChangeSettings& command, CallSettin
   event.pinned_identities = settings.pinned_identities;
 }
 
-JoinCredentials FindCredentials(const CallRecord& record, const std::string& identity) {
-  if (const SessionRecord* session = record.FindSession(identity)) return session->credentials;
-  const JoinCredentials& all = record.head.credentials;
-  return ParsePinIdentity(identity) ? JoinCredentials{.pin_hashes = all.pin_hashes}
-                                    : JoinCredentials{all.expiry_time};
+Removal CreateRemoval(Transition& transition, const std::string& identity) {
+  const uint64_t sequence = transition.TakeSequence();
+  if (const SessionRecord* session = transition.record.FindSession(identity))
+    return {sequence, session->credentials};
+  const JoinCredentials& all = transition.head.credentials;
+  if (!ParsePinIdentity(identity)) return {sequence, {all.expiry_time}};
+  return {.sequence = sequence, .used_pin_count = static_cast<uint32_t>(all.pin_hashes.size())};
 }
 
 }  // namespace
@@ -45,10 +47,14 @@ void StoreSettings(Transition& transition, CallSettings settings) {
   transition.changes.settings = std::move(settings);
 }
 
-bool IsPinRemoved(const CallSettings& settings, const JoinCredentials& credentials) {
+bool IsPinRemoved(const CallRecord& record, const JoinCredentials& credentials) {
+  const std::vector<uint64_t>& used_hashes = record.head.credentials.pin_hashes;
   return std::ranges::any_of(credentials.pin_hashes, [&](uint64_t hash) {
-    return std::ranges::any_of(settings.removals, [&](const auto& entry) {
-      return entry.second.credentials.pin_hashes.contains(hash);
+    const size_t index = std::ranges::find(used_hashes, hash) - used_hashes.begin();
+    return std::ranges::any_of(record.settings.removals, [&](const auto& entry) {
+      const Removal& removal = entry.second;
+      return index < removal.used_pin_count || removal.used_pin_count == JoinCredentials::kMaxPinHashCount ||
+             std::ranges::count(removal.credentials.pin_hashes, hash) > 0;
     });
   });
 }
@@ -101,9 +107,7 @@ Status Apply(Transition& transition, const ChangeSettings& command) {
       SetLayout(transition, command, settings);
       break;
     case SettingsAction::kRemove:
-      settings.removals.try_emplace(
-          command.identity,
-          Removal{transition.TakeSequence(), FindCredentials(transition.record, command.identity)});
+      settings.removals.try_emplace(command.identity, CreateRemoval(transition, command.identity));
       if (session != nullptr) CloseSession(transition, *session, DepartureReason::kRemoved, now);
       break;
     case SettingsAction::kReadmit:

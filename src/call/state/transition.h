@@ -66,7 +66,7 @@ void StopLiveStreams(Transition& transition, LiveStreamReason reason);
 
 // settings_commands.cc
 // Whether a removed room has used one of the PINs of `credentials`.
-bool IsPinRemoved(const CallSettings& settings, const JoinCredentials& credentials);
+bool IsPinRemoved(const CallRecord& record, const JoinCredentials& credentials);
 Status Apply(Transition& transition, const ChangeSettings& command);
 Status Apply(Transition& transition, const ExpireSettings& command);
 

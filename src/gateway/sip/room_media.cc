@@ -30,6 +30,29 @@ bool MayHaveNewSrtpContext(const SipDescription& previous, const SipDescription&
   });
 }
 
+// A stream keeps its encryption, and an answer also the offered suite (RFC 4568, section 5.1.3). A call whose
+// streams are all encrypted gains no plain one, which is removed from `remote`.
+Status EnforceEncryption(const SipDescription& local, SipDescription& remote, SdpRole role) {
+  const auto count_streams = [&](bool is_encrypted) {
+    return std::ranges::count_if(local.streams, [&](const std::optional<SipStream>& stream) {
+      return stream && stream->crypto.has_value() == is_encrypted;
+    });
+  };
+  for (const SipStreamKind kind : kSipStreamKinds) {
+    const std::optional<SipStream>& own = local.streams[kind];
+    std::optional<SipStream>& stream = remote.streams[kind];
+    if (!stream || (own && !own->crypto)) continue;
+    if (own && !stream->crypto)
+      return Error{ErrorCode::kInvalidArgument, "the SDP has no a=crypto for a stream that must use SRTP"};
+    if (own && role == SdpRole::kAnswer && stream->crypto->key.profile != own->crypto->key.profile)
+      return Error{ErrorCode::kInvalidArgument, "the answer's a=crypto has another suite than the offer's"};
+    if (stream->crypto || count_streams(true) == 0 || count_streams(false) > 0) continue;
+    remote.warnings.emplace_back("a stream without a=crypto is rejected, because this call uses SRTP");
+    stream.reset();
+  }
+  return kOk;
+}
+
 }  // namespace
 
 RoomMedia::RoomMedia(const RoomContext& context, RoomRecord& record, RoomParticipant::Callbacks callbacks)
@@ -99,6 +122,7 @@ Status RoomMedia::Negotiate(SipDescription remote, SdpRole role) {
       stream->crypto.reset();
     }
   }
+  if (Status status = EnforceEncryption(local_, remote, role); !status) return status;
   if (role == SdpRole::kAnswer && (!local_.floor_control || !remote.streams[SipStreamKind::kVideo])) {
     remote.floor_control.reset();
     remote.streams[SipStreamKind::kSlides].reset();
@@ -137,6 +161,7 @@ Status RoomMedia::Negotiate(SipDescription remote, SdpRole role) {
   record_.local_sdp = WriteSipDescription(local_, record_.origin);
   connection_.Negotiate(local_, remote_, std::move(restart));
   floor_.ApplyDescriptions(local_, remote_);
+  UpdateAudibility();
   UpdateParticipant();
   return kOk;
 }
@@ -154,12 +179,12 @@ void RoomMedia::UpdateParticipant(const JoinOutcome* join) {
       participant_->HandlePreviousOwnerEnd(*time);
   }
   if (join != nullptr) participant_->MarkAsJoined(*join);
-  participant_->SetSelfMuted(record_.is_self_muted);
+  participant_->SetSourcesOff(record_.is_self_muted, record_.is_camera_off);
   participant_->ApplyDescription(remote_, is_started_, presence_);
   if (is_started_) floor_.Start();
 }
 
-void RoomMedia::HandleFloorChange() {
+void RoomMedia::HandleRecordChange() {
   if (participant_) UpdateParticipant();
   callbacks_.on_record_change();
 }
@@ -208,14 +233,13 @@ void RoomMedia::HandleKeyframeRequest() {
 
 void RoomMedia::HandleKey(KeyReader::Path path, char key) { keys_.HandleKey(path, key); }
 
-void RoomMedia::SetWaiting(bool is_waiting) {
-  is_waiting_ = is_waiting;
-  controls_.SetWaiting(is_waiting && is_started_);
+void RoomMedia::SetAccess(const ParticipantAccess& access) {
+  if (controls_.SetAccess(access)) change_timer_.StartAfter({});
 }
 
-void RoomMedia::SetAnnouncements(const std::set<VoicePrompt>& prompts) {
-  announcements_ = prompts;
-  controls_.SetAnnouncements(is_started_ && !is_waiting_ ? prompts : std::set<VoicePrompt>());
+void RoomMedia::UpdateAudibility() {
+  const std::optional<SipStream>& audio = remote_.streams[SipStreamKind::kAudio];
+  controls_.SetAudible(is_started_ && audio && audio->is_receiving);
 }
 
 void RoomMedia::ApplyKey(char key) {
@@ -375,8 +399,7 @@ void RoomMedia::HandleFrame(const ReceivedFrame& received) {
 void RoomMedia::Start() {
   SetPresence(RoomPresence::kSending);
   if (!std::exchange(is_started_, true)) entry_ ? entry_->Start() : UpdateParticipant();
-  SetWaiting(is_waiting_);
-  SetAnnouncements(announcements_);
+  UpdateAudibility();
 }
 
 void RoomMedia::SetPresence(RoomPresence presence) {

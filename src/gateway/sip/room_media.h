@@ -54,10 +54,10 @@ class RoomMedia {
   // The room's next frame makes it kSending.
   void SetPresence(RoomPresence presence);
 
-  // The caller hears a prompt while it is in the waiting room.
-  void SetWaiting(bool is_waiting);
-  // The caller hears each prompt when it is added, or when the caller enters the call.
-  void SetAnnouncements(const std::set<VoicePrompt>& prompts);
+  // See TelephoneControls for these three.
+  void SetAccess(const ParticipantAccess& access);
+  void SetAnnouncements(const std::set<VoicePrompt>& prompts) { controls_.SetAnnouncements(prompts); }
+  void HandleHostUnmute() { controls_.HandleHostUnmute(); }
   void HandleKeyframeRequest();
   void HandleKey(KeyReader::Path path, char key);
   bool IsReceivingVideo() const;
@@ -85,7 +85,8 @@ class RoomMedia {
   void SaveParticipantState();
   // Returns a callback that runs `method` if there is a participant.
   std::function<void(SipStreamKind)> BindParticipant(void (RoomParticipant::*method)(SipStreamKind));
-  void HandleFloorChange();
+  void UpdateAudibility();
+  void HandleRecordChange();
   void HandleFrame(const ReceivedFrame& received);
 
   const RoomContext& context_;
@@ -96,8 +97,6 @@ class RoomMedia {
   std::string last_local_sdp_;
   bool is_started_ = false;
   bool is_call_deferred_ = false;
-  bool is_waiting_ = false;
-  std::set<VoicePrompt> announcements_;
   RoomPresence presence_ = RoomPresence::kSending;
   bool has_recent_frame_ = false;  // Since the last `SetPresence`.
   enum class SlidesOffer : uint8_t { kDue, kPending, kAnswered } slides_offer_ = SlidesOffer::kDue;
@@ -106,11 +105,11 @@ class RoomMedia {
   PromptPlayer prompts_{context_, connection_};
   TelephoneControls controls_{context_.scheduler, record_, prompts_};
   KeyReader keys_{context_.scheduler, std::bind_front(&RoomMedia::ApplyKey, this)};
-  // The floor can change inside the participant's methods.
-  Timer floor_timer_{context_.scheduler, [this] { HandleFloorChange(); }};
+  // The floor and the access can change inside the participant's methods.
+  Timer change_timer_{context_.scheduler, [this] { HandleRecordChange(); }};
   RoomFloor floor_{context_, record_.floor,
                    [this] { return context_.membership.HasLease() && !connection_.IsStopped(); },
-                   [this] { floor_timer_.StartAfter({}); }};
+                   [this] { change_timer_.StartAfter({}); }};
   // One of the two is present once a description is applied.
   std::optional<RoomEntry> entry_;
   std::optional<RoomParticipant> participant_;

@@ -61,10 +61,11 @@ void RoomParticipant::ApplyDescription(const SipDescription& remote, bool is_sta
   const bool is_hidden = presence != RoomPresence::kSending || (!is_started && !is_resumed_);
   session_.SetUnconfirmed(presence == RoomPresence::kLost || !is_started);
   session_.SetSourcesHidden(is_hidden);
-  RONDE_CHECK(session_.SetSourceEnabled(SourceKind::kCamera, video && video->is_sending));
+  const bool has_camera = video && video->is_sending && !is_camera_off_;
+  RONDE_CHECK(session_.SetSourceEnabled(SourceKind::kCamera, has_camera));
   RONDE_CHECK(
       session_.SetSourceEnabled(SourceKind::kMicrophone, audio && audio->is_sending && !is_self_muted_));
-  camera_.is_enabled = !is_hidden && video && video->is_sending;
+  camera_.is_enabled = !is_hidden && has_camera;
   if (const std::optional<SipStream>& slides = remote.streams[SipStreamKind::kSlides]) {
     const bool is_presenting = slides->is_sending && floor_.IsGranted();
     RONDE_CHECK(session_.SetSourceEnabled(SourceKind::kScreen, is_presenting));
@@ -135,6 +136,8 @@ void RoomParticipant::HandleAccess(const ParticipantAccess& access) {
 
 // Before the admission, the permissions may be outdated.
 void RoomParticipant::HandleMutedKinds(const std::set<SourceKind>& kinds) {
+  if (std::exchange(is_microphone_muted_, kinds.contains(SourceKind::kMicrophone)) && !IsMutedByHost())
+    callbacks_.on_host_unmute();
   if (kinds.contains(SourceKind::kScreen) || session_.CanPublish(SourceKind::kScreen))
     floor_.SetPermitted(!kinds.contains(SourceKind::kScreen));
 }

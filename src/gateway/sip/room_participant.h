@@ -43,6 +43,7 @@ class RoomParticipant final : private ParticipantObserver, private MediaConnecti
     std::function<void(WallTime)> on_turn;
     // Runs once the call's settings are known, and after each change.
     std::function<void(const ParticipantAccess&)> on_access;
+    std::function<void()> on_host_unmute;
     // Runs with each overview of the call, with what a caller must be told of it.
     std::function<void(const std::set<VoicePrompt>&)> on_announcements;
   };
@@ -59,7 +60,10 @@ class RoomParticipant final : private ParticipantObserver, private MediaConnecti
   // `time`.
   void HandlePreviousOwnerEnd(Timestamp time) { session_.GetEgress().HandlePreviousConnectionEnd(time); }
   // Takes effect with the next `ApplyDescription`.
-  void SetSelfMuted(bool is_muted) { is_self_muted_ = is_muted; }
+  void SetSourcesOff(bool is_self_muted, bool is_camera_off) {
+    is_self_muted_ = is_self_muted;
+    is_camera_off_ = is_camera_off;
+  }
   bool IsMutedByHost() const { return !session_.CanPublish(SourceKind::kMicrophone); }
   void HandleFrame(const ReceivedFrame& received);
   void HandleKeyframeNeeded(SipStreamKind kind);
@@ -117,6 +121,8 @@ class RoomParticipant final : private ParticipantObserver, private MediaConnecti
   const Callbacks callbacks_;
   bool is_started_ = false;
   bool is_self_muted_ = false;
+  bool is_camera_off_ = false;
+  bool is_microphone_muted_ = false;  // By a host.
   bool is_evicted_ = false;
   CompositePosition composite_position_;
   Epoch composite_epoch_{};

@@ -4,10 +4,12 @@
 
 #include "call/edge/admission.h"
 #include "call/protocol/call_settings.h"
+#include "call/protocol/pin_identity.h"
 #include "gateway/sip/camera_clock.h"
 #include "media/model/composite_time.h"
 #include "rtc/bfcp/floor_session.h"
 #include "rtc/sip/rtp_channel.h"
+#include "rtc/sip/sip_credentials.h"
 #include "rtc/sip/sip_dialog.h"
 
 namespace ronde {
@@ -51,12 +53,13 @@ struct RoomRecord {
   // answered a direct request of the owner, or has sent it one.
   std::optional<NodeId> relay_node_id;
   std::string reported_recording_fault;  // Empty for none.
-  bool is_self_muted = false;            // By a key.
+  bool is_self_muted = false;            // By a key, or because its microphone was forbidden.
   FloorState floor;
   CompositeVariant composite_variant = CompositeVariant::kShared;  // Of `composite_time`.
   // Of a dialled room's 200, which is acknowledged only after the join is committed, or together with a BYE.
   // A room without an ACK hangs up by itself (RFC 3261, section 13.3.1.4).
   std::optional<SipMessage> unsent_ack;
+  bool is_camera_off = false;  // Because it was forbidden.
   Bytes unknown_fields;
   // Not serialized. When this node sent its claim, by which time the previous owner had stopped sending.
   std::optional<Timestamp> claim_time;
@@ -66,7 +69,16 @@ struct RoomRecord {
   std::optional<Forwarding> forwarding;
   // Not serialized. Those of the claimed session, which a move passes on.
   JoinCredentials credentials;
+  // Not serialized. Who has called, if it came with a PIN.
+  std::string caller;
 
+  // Call it again when the call's ID becomes known.
+  void AssignPinIdentity(const KeyRing& token_key) {
+    Participant& participant = admission.participant;
+    participant.id = CreatePinParticipantId(participant.id,
+                                            ComputeCallerHash(admission.call_id + " " + caller, token_key));
+    participant.identity = FormatPinIdentity(participant.id);
+  }
   ParticipantId GetId() const { return admission.participant.id; }
   size_t CountPortPairs() const {
     return floor.conference_id != 0 ? kSipStreamKinds.size() : kMainStreamKinds.size();
@@ -99,7 +111,7 @@ struct RoomRecord {
   RONDE_SERIALIZE(admission, dialog, term, version, standbys, remote_sdp, local_sdp, origin, peer_addresses,
                   session_timer, reported_video_status, srtp_indexes, composite_time, camera_clock,
                   sent_streams, reported_video_height, relay_node_id, reported_recording_fault, is_self_muted,
-                  floor, composite_variant, unsent_ack)
+                  floor, composite_variant, unsent_ack, is_camera_off)
 };
 
 // From a room's owner to a standby.

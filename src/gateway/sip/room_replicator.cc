@@ -22,8 +22,8 @@ bool RoomReplicator::UpdateVersion() {
   Bytes state = Serialize(
       std::tuple(record_.remote_sdp, record_.dialog.remote_target, record_.dialog.next_hop,
                  record_.session_timer.interval, record_.origin.version, record_.is_self_muted,
-                 record_.admission.participant.turn_time, record_.floor.holder == FloorState::Holder::kClient,
-                 context_.dialog_store.GetKeyVersion()));
+                 record_.is_camera_off, record_.admission.participant.turn_time,
+                 record_.floor.holder == FloorState::Holder::kClient, context_.dialog_store.GetKeyVersion()));
   if (state == durable_state_) return false;
   durable_state_ = std::move(state);
   ++record_.version;

@@ -4,7 +4,6 @@
 
 #include "base/crypto/hmac.h"
 #include "base/hash.h"
-#include "call/protocol/pin_identity.h"
 #include "cluster/membership/cluster_clock.h"
 #include "gateway/sip/room_responses.h"
 #include "rtc/sdp/sdp_document.h"
@@ -181,14 +180,12 @@ std::optional<SipMessage> RoomService::AdmitInvite(const SipMessage& invite, con
                     .peer_addresses = invite.via_addresses};
   // A PIN proves no identity, so its holder must not replace another participant.
   if (claims->identity.empty()) {
-    Participant& participant = record.admission.participant;
     const SocketAddress& origin = invite.via_addresses.empty() ? peer.address : invite.via_addresses.back();
     // The callers of a trunk who withhold their numbers all have the same From URI.
     const std::optional<std::string> caller =
         FindAssertedCaller(invite, peer.address, context_.network.trunks);
-    participant.id = CreatePinParticipantId(
-        participant.id, caller.value_or(fmt::format("{} {}", GetClientKey(origin), invite.from.uri)));
-    participant.identity = FormatPinIdentity(participant.id);
+    record.caller = caller.value_or(fmt::format("{} {}", GetClientKey(origin), invite.from.uri));
+    record.AssignPinIdentity(token_key_);
   }
   JoinCredentials credentials;
   if (!claims->identity.empty()) {

@@ -105,6 +105,7 @@ RoomSession::RoomSession(const RoomContext& context, RoomRecord record, std::fun
                   },
 
               .on_access = std::bind_front(&RoomSession::HandleAccess, this),
+              .on_host_unmute = [this] { media_.HandleHostUnmute(); },
               .on_announcements = [this](const auto& prompts) { media_.SetAnnouncements(prompts); }}) {
   record_.dialog.local_sequence_number = record_.term * kSequenceNumbersPerTerm;
   maintenance_timer_.StartPeriodic(kMaintenanceInterval);
@@ -172,7 +173,7 @@ void RoomSession::HandleDecision(const std::optional<DeliveryDecision>& decision
 
 void RoomSession::HandleAccess(const ParticipantAccess& access) {
   access_ = access;
-  media_.SetWaiting(access.is_waiting);
+  media_.SetAccess(access);
   admission_timer_.StartAfter({});
 }
 
@@ -292,6 +293,7 @@ void RoomSession::FinishEntry(const Result<PinGrant>& grant) {
   if (state_ == State::kEnded) return;
   credentials_.pin_hashes = ComputePinHashes(media_.GetEnteredPin(), context_.token_key);
   record_.admission.call_id = grant->call_id;
+  record_.AssignPinIdentity(context_.token_key);
   ApplyRole(grant->role, record_.admission.participant);
   record_.admission.participant.join_time = context_.scheduler.GetWallTime();
   CommitJoinAfterPorts(media_.GetConnection().RetainPorts(), context_.scheduler.GetNow() + kCommitTimeout);

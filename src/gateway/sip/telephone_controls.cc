@@ -7,25 +7,61 @@ constexpr TimeDelta kMaxKeyInterval = 3s;
 constexpr TimeDelta kWaitingPromptPause = 20s;
 constexpr TimeDelta kAnnouncementPause = 300ms;
 
+// Waiting forbids no source.
+bool IsAllowed(const ParticipantAccess& access, SourceKind kind) {
+  return ParticipantAccess{access.permissions}.CanPublish(kind);
+}
+
 }  // namespace
 
-void TelephoneControls::SetWaiting(bool is_waiting) {
-  if (std::exchange(is_waiting_, is_waiting) == is_waiting) return;
-  if (!is_waiting) return prompts_.Stop();
-  SetAnnouncements({});
-  prompts_.Play(VoicePrompt::kWaiting, kWaitingPromptPause);
+void TelephoneControls::SetAudible(bool is_audible) {
+  if (std::exchange(is_audible_, is_audible) == is_audible) return;
+  // The entry screen's prompts are not this object's to stop.
+  if (current_prompt_ || access_.is_waiting || !announcements_.empty()) RestartPrompts();
+}
+
+bool TelephoneControls::SetAccess(const ParticipantAccess& access) {
+  const ParticipantAccess previous = std::exchange(access_, access);
+  if (access.is_waiting && !previous.is_waiting) heard_announcements_.clear();
+  if (access.is_waiting != previous.is_waiting) RestartPrompts();
+  if (!IsAllowed(previous, SourceKind::kMicrophone) && access.CanPublish(SourceKind::kMicrophone))
+    PlayPrompt(VoicePrompt::kMuted);
+  const std::pair previous_state(record_.is_self_muted, record_.is_camera_off);
+  record_.is_self_muted |= !IsAllowed(access, SourceKind::kMicrophone);
+  record_.is_camera_off |= !IsAllowed(access, SourceKind::kCamera);
+  return previous_state != std::pair(record_.is_self_muted, record_.is_camera_off);
 }
 
 void TelephoneControls::SetAnnouncements(const std::set<VoicePrompt>& prompts) {
   announcements_ = prompts;
-  std::erase_if(played_announcements_, [&](VoicePrompt prompt) { return !prompts.contains(prompt); });
-  if (!announcement_timer_.IsRunning()) PlayNextAnnouncement();
+  std::erase_if(heard_announcements_, [&](VoicePrompt prompt) { return !prompts.contains(prompt); });
+  if (!current_prompt_) PlayNextAnnouncement();
+}
+
+void TelephoneControls::HandleHostUnmute() {
+  if (!record_.is_self_muted) PlayPrompt(VoicePrompt::kUnmuted);
+}
+
+void TelephoneControls::RestartPrompts() {
+  current_prompt_.reset();
+  prompt_timer_.Stop();
+  prompts_.Stop();
+  if (is_audible_ && access_.is_waiting) prompts_.Play(VoicePrompt::kWaiting, kWaitingPromptPause);
+  PlayNextAnnouncement();
+}
+
+void TelephoneControls::PlayPrompt(VoicePrompt prompt) {
+  if (!is_audible_ || access_.is_waiting) return;
+  current_prompt_ = prompt;
+  prompt_timer_.StartAfter(prompts_.Play(prompt) + kAnnouncementPause);
 }
 
 void TelephoneControls::PlayNextAnnouncement() {
+  if (const std::optional<VoicePrompt> prompt = std::exchange(current_prompt_, std::nullopt);
+      prompt && announcements_.contains(*prompt))
+    heard_announcements_.insert(*prompt);
   for (const VoicePrompt prompt : announcements_) {
-    if (played_announcements_.insert(prompt).second)
-      return announcement_timer_.StartAfter(prompts_.Play(prompt) + kAnnouncementPause);
+    if (!heard_announcements_.contains(prompt)) return PlayPrompt(prompt);
   }
 }
 
@@ -33,13 +69,15 @@ bool TelephoneControls::HandleKey(char key, bool is_muted_by_host) {
   const Timestamp now = scheduler_.GetNow();
   const std::optional<Timestamp> star_time =
       std::exchange(star_time_, key == '*' ? std::optional(now) : std::nullopt);
-  if (is_waiting_ || key != '6' || !star_time || now - *star_time > kMaxKeyInterval) return false;
+  if (access_.is_waiting || key != '6' || !star_time || now - *star_time > kMaxKeyInterval) return false;
+  const bool turns_camera_on = record_.is_camera_off && IsAllowed(access_, SourceKind::kCamera);
+  if (turns_camera_on) record_.is_camera_off = false;
   if (is_muted_by_host) {
-    prompts_.Play(VoicePrompt::kMutedByHost);
-    return false;
+    PlayPrompt(VoicePrompt::kMutedByHost);
+    return turns_camera_on;
   }
-  record_.is_self_muted = !record_.is_self_muted;
-  prompts_.Play(record_.is_self_muted ? VoicePrompt::kMuted : VoicePrompt::kUnmuted);
+  record_.is_self_muted = !record_.is_self_muted && !turns_camera_on;
+  PlayPrompt(record_.is_self_muted ? VoicePrompt::kMuted : VoicePrompt::kUnmuted);
   return true;
 }
 

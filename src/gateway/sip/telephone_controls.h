@@ -2,35 +2,48 @@
 
 #include <set>
 
+#include "call/protocol/host_controls.h"
 #include "gateway/sip/prompt_player.h"
 #include "gateway/sip/room_record.h"
 
 namespace ronde {
 
-// What a caller hears and can press after the join. "*6" mutes and unmutes the caller's microphone.
+// What a caller hears and can press after the join. "*6" mutes and unmutes the caller's microphone, and turns
+// on the sources that are allowed again.
 class TelephoneControls {
  public:
   // The references must outlive this object.
   TelephoneControls(Scheduler& scheduler, RoomRecord& record, PromptPlayer& prompts)
       : scheduler_(scheduler), record_(record), prompts_(prompts) {}
 
-  void SetWaiting(bool is_waiting);
-  // Plays those that are new, one after the other.
+  // Whether the caller receives audio: it has this node's addresses, and does not hold the call.
+  void SetAudible(bool is_audible);
+  // Turns forbidden sources off in `record`, and returns true if that has changed it. A caller who waits
+  // hears a prompt.
+  bool SetAccess(const ParticipantAccess& access);
+  // Plays each of them, outside the waiting room, until the caller has heard it whole.
   void SetAnnouncements(const std::set<VoicePrompt>& prompts);
-  // Returns true if `record.is_self_muted` has changed.
+  void HandleHostUnmute();
+  // Returns true if `record` has changed.
   bool HandleKey(char key, bool is_muted_by_host);
 
  private:
+  // Interrupts the current prompt.
+  void RestartPrompts();
+  void PlayPrompt(VoicePrompt prompt);
   void PlayNextAnnouncement();
 
   Scheduler& scheduler_;
   RoomRecord& record_;
   PromptPlayer& prompts_;
   std::optional<Timestamp> star_time_;
-  bool is_waiting_ = false;
+  bool is_audible_ = false;
+  ParticipantAccess access_;
   std::set<VoicePrompt> announcements_;
-  std::set<VoicePrompt> played_announcements_;
-  Timer announcement_timer_{scheduler_, [this] { PlayNextAnnouncement(); }};
+  std::set<VoicePrompt> heard_announcements_;
+  // Set while `prompt_timer_` runs.
+  std::optional<VoicePrompt> current_prompt_;
+  Timer prompt_timer_{scheduler_, [this] { PlayNextAnnouncement(); }};
 };
 
 }  // namespace ronde

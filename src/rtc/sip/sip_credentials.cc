@@ -146,10 +146,15 @@ std::string CreateSipPin(const CallId& call_id, WallTime expiry_time, std::strin
   return DerivePin(call_id, std::clamp<int64_t>(GetPinDay(expiry_time), 0, kMaxPinDay), token_key);
 }
 
-std::set<uint64_t> ComputePinHashes(std::string_view pin, const KeyRing& token_key) {
-  std::set<uint64_t> hashes;
+uint64_t ComputeCallerHash(std::string_view caller, const KeyRing& token_key) {
+  return LoadBigEndian<uint64_t>(
+      ComputeMac(token_key.GetCurrentKey(), fmt::format("caller hash {}", caller)).data());
+}
+
+std::vector<uint64_t> ComputePinHashes(std::string_view pin, const KeyRing& token_key) {
+  std::vector<uint64_t> hashes;
   token_key.VerifyWithAnyKey([&](std::string_view key) {
-    hashes.insert(LoadBigEndian<uint64_t>(ComputeMac(key, fmt::format("pin hash {}", pin)).data()));
+    hashes.push_back(LoadBigEndian<uint64_t>(ComputeMac(key, fmt::format("pin hash {}", pin)).data()));
     return false;
   });
   return hashes;

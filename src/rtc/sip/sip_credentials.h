@@ -28,7 +28,9 @@ Result<SipCredentials> CreateSipCredentials(const JoinClaims& claims, std::strin
 std::string CreateSipPin(const CallId& call_id, WallTime expiry_time, std::string_view token_key);
 
 // Returns one hash for each key, so that two uses of `pin` share a hash during a rotation too.
-std::set<uint64_t> ComputePinHashes(std::string_view pin, const KeyRing& token_key);
+std::vector<uint64_t> ComputePinHashes(std::string_view pin, const KeyRing& token_key);
+// Nobody without the key can test which caller has this hash.
+uint64_t ComputeCallerHash(std::string_view caller, const KeyRing& token_key);
 
 // Returns the value of a WWW-Authenticate header. The nonce is valid for one Call-ID and IP address.
 std::string CreateDigestChallenge(const SipMessage& invite, const SocketAddress& source,

@@ -3,6 +3,7 @@
 #include <boost/json/serialize.hpp>
 #include <numbers>
 
+#include "call/protocol/pin_identity.h"
 #include "media/stamp/frame_stamp.h"
 #include "rtc/rtp/rtp_packet.h"
 #include "rtc/sip/sip_credentials.h"
@@ -250,6 +251,86 @@ TEST_F(SipEntryTest, AnnouncesAnAudioFeedAndAStreamOnceToEachCallerWhoIsInside) 
   EXPECT_TRUE(WaitForPrompt(late, VoicePrompt::kAudioFeed));
   late.frames = frames;
   EXPECT_TRUE(WaitForPrompt(late, VoicePrompt::kLiveStream));
+}
+
+TEST_F(SipEntryTest, RepeatsAnAnnouncementThatAKeyOrAHoldHasInterrupted) {
+  const SimulatedRtmpServer server(cluster_, kNodeCount, client_host_);
+  const std::string sdp = "v=0\nc=IN IP4 {ip}\nm=audio {audio} RTP/AVP 0\n";
+  ScriptedRoom& muting = rooms_.emplace_back(world_, cluster_, sdp);
+  ScriptedRoom& holding = rooms_.emplace_back(world_, cluster_, sdp);
+  ASSERT_EQ(muting.Dial(1, "call").status, 200);
+  ASSERT_EQ(holding.Dial(2, "call").status, 200);
+  RequestJson("POST", "/v1/calls/call/streams", R"({"url": "rtmp://stream.test/live/key"})");
+  world_.RunFor(500ms);
+  SendKeyRequests(muting, "*6");
+  ASSERT_EQ(holding.SendOffer(sdp + "a=sendonly\n").status, 200);
+  world_.RunFor(5s);
+  EXPECT_TRUE(WaitForPrompt(muting, VoicePrompt::kLiveStream));
+  holding.frames.clear();
+  ASSERT_EQ(holding.SendOffer(sdp).status, 200);
+  EXPECT_TRUE(WaitForPrompt(holding, VoicePrompt::kLiveStream));
+}
+
+TEST_F(SipEntryTest, AllowedSourcesStayOffUntilTheCallerPressesAKey) {
+  ScriptedRoom& room = AddRoom();
+  ASSERT_EQ(DialEntry(room, fmt::format("sip:*{}@node", IssuePin(R"(, "role": "viewer")"))).status, 200);
+  room.StartCamera();
+  room.StartMicrophone();
+  const auto get_participant = [&] {
+    world_.RunFor(1s);
+    return RequestJson("GET", "/v1/calls/call/participants").at("participants").at(0);
+  };
+  const std::string path =
+      "/v1/calls/call/participants/" + std::string(get_participant().at("identity").as_string());
+  RequestJson("PATCH", path, R"({"can_publish": true})");
+  EXPECT_TRUE(WaitForPrompt(room, VoicePrompt::kMuted));
+  EXPECT_EQ(json::serialize(get_participant().at("sources")), "[]");
+  cluster_.KillNode(1);
+  world_.RunFor(3s);
+  EXPECT_EQ(json::serialize(get_participant().at("sources")), "[]");
+  SendKeyRequests(room, "*6");
+  EXPECT_EQ(json::serialize(get_participant().at("sources")), R"(["microphone","camera"])");
+
+  RequestJson("POST", path + "/mute");
+  room.frames.clear();
+  RequestJson("POST", path + "/mute", R"({"muted": false})");
+  EXPECT_TRUE(WaitForPrompt(room, VoicePrompt::kUnmuted));
+}
+
+TEST_F(SipEntryTest, RemovalOfACallerWhoHasHungUpRefusesEachUsedPinAndNoNewOne) {
+  const auto is_admitted = [&](const std::string& pin) {
+    ScriptedRoom& room = AddRoom();
+    DialEntry(room, fmt::format("sip:*{}@node", pin));
+    world_.RunFor(300ms);
+    return room.CountRequests("BYE") == 0;
+  };
+  std::vector<std::string> pins;
+  std::string identity;
+  for (int index = 0; index < 24; ++index) {
+    ASSERT_TRUE(is_admitted(pins.emplace_back(IssuePin())));
+    identity =
+        RequestJson("GET", "/v1/calls/call/participants").at("participants").at(0).at("identity").as_string();
+    rooms_.back().SendRequest(rooms_.back().CreateRequest("BYE"));
+    world_.RunFor(300ms);
+  }
+  RequestJson("POST", "/v1/calls/call/participants/" + identity + "/remove");
+  for (const std::string& pin : pins) EXPECT_FALSE(is_admitted(pin));
+  EXPECT_TRUE(is_admitted(IssuePin()));
+}
+
+TEST_F(SipEntryTest, IdentityOfACallerDependsOnTheKeyAndTheCall) {
+  ScriptedRoom& gateway = AddRoom();
+  cluster_.GetRoomNetwork(1).trunks = {{gateway.host.GetAddress(0)}};
+  const auto get_caller_hash = [&](const CallId& call_id) {
+    const SipMessage answer = gateway.Dial(
+        1, call_id, [](SipMessage& invite) { invite.AddHeader("P-Asserted-Identity", "<tel:+15550100>"); });
+    gateway.SendRequest(gateway.CreateRequest("BYE"));
+    return ReadCallerHash(fmt::format("sip-{}", answer.FindHeader(kParticipantIdHeader))).value();
+  };
+  const uint32_t hash = get_caller_hash("call");
+  EXPECT_EQ(get_caller_hash("call"), hash);
+  EXPECT_NE(get_caller_hash("other"), hash);
+  EXPECT_NE(ComputeCallerHash("call +15550100", "key"), ComputeCallerHash("call +15550100", "another key"));
 }
 
 TEST_F(SipEntryTest, RoleOfAPinDecidesWhoWaitsAndWhoSpeaks) {
