@@ -189,6 +189,16 @@ HttpRequest MakeBatchRequest(const std::vector<MetadataTransaction>& transaction
     AppendOperation(message, TxnRequest::kSuccess, Operation::kTransaction,
                     [&] { AppendTransaction(message, transaction); });
   }
+  // etcd applies its quota and its space alarm only to a request with a put that is not nested. A batch has
+  // no condition, so this one never runs.
+  for (const MetadataTransaction& transaction : transactions) {
+    const auto put = std::ranges::find_if(transaction.writes,
+                                          [](const MetadataWrite& write) { return write.value.has_value(); });
+    if (put == transaction.writes.end()) continue;
+    AppendOperation(message, TxnRequest::kFailure, Operation::kPut,
+                    [&] { AppendBytesField(message, PutRequest::kKey, AsBytes(put->key)); });
+    break;
+  }
   return MakeRequest(message);
 }
 

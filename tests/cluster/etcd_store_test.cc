@@ -243,6 +243,13 @@ TEST_F(EtcdStoreTest, FullQuotaHasItsOwnError) {
   const Result<MetadataResponse> response = ExecuteAndWait({.writes = {{"key", std::string(300'000, 'x')}}});
   ASSERT_FALSE(response);
   EXPECT_EQ(response.GetError().code, ErrorCode::kResourceExhausted) << response.GetError().message;
+
+  std::optional<Result<std::vector<MetadataResponse>>> responses;
+  store.ExecuteBatch({{.writes = {{"a"}}}, {.writes = {{"b", std::string(1, 'x')}}}},
+                     [&](auto result) { responses = std::move(result); });
+  ASSERT_TRUE(loop.RunUntil([&] { return responses.has_value(); }, kTimeout));
+  ASSERT_FALSE(*responses);
+  EXPECT_EQ(responses->GetError().code, ErrorCode::kResourceExhausted) << responses->GetError().message;
 }
 
 TEST_F(EtcdStoreTest, FailsReadsAndWritesWithoutQuorum) {
