@@ -99,8 +99,10 @@ std::vector<ParticipantId> CallController::ListEndedSessions(const CallState& st
 
 void CallController::ApplySettings(const CallSettings& settings) {
   if (settings.version <= settings_.version) return;
+  settings_history_.AddVersion(settings_, settings);
+  remote_leases_.PublishSettings(call_id_, settings,
+                                 settings_history_.CreatePatch(settings_.version, settings));
   settings_ = settings;
-  remote_leases_.PublishSettings(call_id_, settings);
   coordinator_.CheckSequence(ToInteger(settings.version));
   roster_.ApplySettings(settings_);
   roster_.RemoveParticipantsIf(std::bind_front(&CallController::IsEvicted, this),
@@ -111,6 +113,12 @@ void CallController::ApplySettings(const CallSettings& settings) {
 void CallController::HandleSettingsNotice(const CallSettingsNotice& notice,
                                           const Messenger::ResponseCallback<CallSettingsNotice>& responder) {
   ApplySettings(notice.settings);
+  if (notice.excerpt && notice.excerpt->version > settings_.version) {
+    coordinator_.CheckSequence(ToInteger(notice.excerpt->version));
+    return responder(Error{ErrorCode::kUnavailable,
+                           fmt::format("the controller of call_id={} has yet to read settings_version={}",
+                                       call_id_, ToInteger(notice.excerpt->version))});
+  }
   confirmations_.WaitForEdges(settings_.version, [responder](std::vector<NodeId> edges) {
     responder(SettingsOutcome{std::move(edges)});
   });
@@ -149,7 +157,11 @@ Result<EdgeReportResponse> CallController::ApplyReport(NodeIdentity edge_node, E
     return MakeWrongHomeError(call_id_);
   const Timestamp now = context_.scheduler.GetNow();
   EdgeReportResponse response;
-  if (report.settings_version < settings_.version) response.settings = settings_;
+  if (report.settings_version < settings_.version) {
+    if (report.accepts_settings_patch)
+      response.settings_patch = settings_history_.CreatePatch(report.settings_version, settings_);
+    if (!response.settings_patch) response.settings = settings_;
+  }
   if (context_.membership.IsRemote(edge_node.id))
     response.lease = remote_leases_.HandleReport(edge_node, report, coordinator_.FindRecord() != nullptr);
   // The edge evicts these itself, and tells them why.

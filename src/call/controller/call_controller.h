@@ -9,6 +9,7 @@
 #include "call/controller/rendition_set.h"
 #include "call/controller/roster.h"
 #include "call/controller/settings_confirmations.h"
+#include "call/controller/settings_history.h"
 #include "call/controller/unconfirmed_edge_tracker.h"
 #include "call/protocol/call_messages.h"
 #include "call/protocol/call_timeline.h"
@@ -118,6 +119,7 @@ class CallController {
   Timer update_timer_;
 
   CallSettings settings_;
+  SettingsHistory settings_history_;
   SettingsConfirmations confirmations_;
   RemoteLeases remote_leases_{context_, [this] { confirmations_.CheckEdges(); }};
   // The renditions as the timeline last described them.

@@ -241,6 +241,7 @@ void CallCoordinator::HandleCommand(const CommandRequest& request, std::optional
   std::optional<CallCommand> command = ConvertToDialCommand(request.action);
   if (!command) command = ConvertToLiveStreamCommand(request);
   if (command) {
+    command->request_time = request.time;
     return store_.AddRequest({[command](const CallRecord&) { return *command; },
                               std::min(deadline, request_time_ + kCommitTimeout),
                               [this, callback = std::move(callback)](const Result<CommandResult>& result) {
@@ -283,15 +284,27 @@ bool CallCoordinator::ProbeAbsence() {
 void CallCoordinator::AddCommand(const CommandRequest& request, Timestamp deadline,
                                  std::function<CallCommand(const CallRecord&)> create_command,
                                  Callback<CommandResponse> callback) {
+  const auto* change = std::get_if<ChangeSettings>(&request.action);
+  std::optional<std::set<std::string>> identities;
+  if (change != nullptr && request.accepts_excerpt) {
+    identities.emplace().insert(change->identity);
+    for (const auto& [identity, destination] : change->destinations) identities->insert(identity);
+  }
   store_.AddRequest(
-      {[id = request.id, create_command = std::move(create_command)](const CallRecord& record) {
-         return CallCommand{create_command(record).action, id};
+      {[id = request.id, time = request.time,
+        create_command = std::move(create_command)](const CallRecord& record) {
+         return CallCommand{.action = create_command(record).action, .id = id, .request_time = time};
        },
        std::min(deadline, context_.scheduler.GetNow() + kCommitTimeout),
-       [this, needs_settings = std::holds_alternative<ChangeSettings>(request.action),
+       [this, needs_settings = change != nullptr, identities = std::move(identities),
         callback = std::move(callback)](const Result<CommandResult>& result) {
          if (!result) return callback(result.GetError());
-         callback(CommandResponse{*result, needs_settings ? FindRecord()->settings : CallSettings()});
+         CommandResponse response{*result};
+         const CallSettings& settings = FindRecord()->settings;
+         response.is_excerpt = identities && AreSettingsLarge(settings);
+         if (needs_settings)
+           response.settings = response.is_excerpt ? CreateExcerpt(settings, *identities) : settings;
+         callback(std::move(response));
        }});
 }
 
@@ -358,14 +371,15 @@ bool CallCoordinator::RunMaintenance() {
   live_streams_.OfferStreams(*record);
   meeting_.RunMaintenance(*record);
   const bool has_pending_marker = speech_coverage_.RunMaintenance(*record);
-  const bool has_due_work = !ListDueCommands(*record).empty() || store_.HasExpired();
+  const bool has_due_work =
+      !ListDueCommands(*record).empty() || store_.HasExpired() || store_.HasObsoletePatch();
   if (has_due_work) store_.ScheduleCommit();
   // The sweep finds a head that expires later.
   const bool expires_soon = record->head.sequence != 0 && record->GetSessions().empty() &&
                             !record->settings.expiry_time &&
                             record->head.expiry_time <= context_.scheduler.GetWallTime() + kHeadRetention;
   return is_needed || has_due_work || has_pending_marker || expires_soon || !store_.IsSettled() ||
-         record->head.IsActive();
+         record->head.IsActive() || store_.HasWriteExcess();
 }
 
 void CallCoordinator::FailRequests(const Error& error) {

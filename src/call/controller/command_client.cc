@@ -23,7 +23,7 @@ Task<Result<CommandResponse>> ExecuteCommand(const ControllerContext& context, C
                                              CommandRequest::Action action) {
   Scheduler& scheduler = context.scheduler;
   const CommandRequest request{call_id, std::move(action), scheduler.GenerateRandom() | 1,
-                               scheduler.GetWallTime()};
+                               scheduler.GetWallTime(), /*accepts_excerpt=*/true};
   const Timestamp deadline = scheduler.GetNow() + request.GetTimeout();
   const Timestamp probe_time = scheduler.GetNow() + kProbeDelay;
   for (Backoff backoff(kRetryPolicy);;) {

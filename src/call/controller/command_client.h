@@ -20,8 +20,10 @@ struct CommandResponse {
   // Of `result.dial_id`, likewise. Absent if the call has no such dial.
   std::optional<DialRecord> dial;
   std::optional<LiveStreamRecord> live_stream;  // Of `result.live_stream_id`, likewise.
+  // `settings` are large, and have only the entries of the command's identities. See `CreateExcerpt`.
+  bool is_excerpt = false;
 
-  RONDE_SERIALIZE(result, settings, dial, live_stream)
+  RONDE_SERIALIZE(result, settings, dial, live_stream, is_excerpt)
 };
 
 // Asks a call's controller for a change that comes from no edge.
@@ -37,11 +39,12 @@ struct CommandRequest {
   Action action;
   uint64_t id = 0;  // See `CallCommand::id`.
   WallTime time;    // When the cluster received the request.
+  bool accepts_excerpt = false;
 
   // The controller refuses a request that is older. Both outlast the failover of a controller, and a start
   // also the time for which its successor waits for a resume.
   TimeDelta GetTimeout() const { return std::holds_alternative<RecordingStartRequest>(action) ? 9s : 5s; }
-  RONDE_SERIALIZE(call_id, action, id, time)
+  RONDE_SERIALIZE(call_id, action, id, time, accepts_excerpt)
 };
 
 // To a call's controller. It succeeds once the call is taken over, if this cell has inherited it, and is

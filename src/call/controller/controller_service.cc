@@ -175,6 +175,7 @@ void ControllerService::HandleSettingsNotice(
     const CallSettingsNotice& notice, const Messenger::ResponseCallback<CallSettingsNotice>& responder) {
   if (const Status status = CheckOwnership(notice.call_id); !status) return responder(status.GetError());
   const auto respond = [this, call_id = notice.call_id, responder](const Result<SettingsOutcome>& outcome) {
+    if (!outcome) return responder(outcome);
     const CallController* controller = FindController(call_id);
     SettingsOutcome complete = unconfirmed_edge_tracker_.CompleteOutcome(
         call_id, *outcome, controller != nullptr ? &controller->GetState() : nullptr);

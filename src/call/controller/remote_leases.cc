@@ -33,14 +33,16 @@ RemoteLeaseGrant RemoteLeases::HandleReport(const NodeIdentity& edge_node, const
   return has_record ? RemoteLeaseGrant::kFull : RemoteLeaseGrant::kExtension;
 }
 
-void RemoteLeases::PublishSettings(const CallId& call_id, const CallSettings& settings) {
+void RemoteLeases::PublishSettings(const CallId& call_id, const CallSettings& settings,
+                                   const std::optional<SettingsPatch>& patch) {
   if (leases_.empty()) return;
   std::vector<NodeId> node_ids;
   for (auto& [node, lease] : leases_) {
     lease.outdated_end_times[settings.version] = lease.end_time;
     node_ids.push_back(node.id);
   }
-  context_.messenger.SendToMany(node_ids, RemoteSettingsUpdate{call_id, settings});
+  context_.messenger.SendToMany(node_ids,
+                                RemoteSettingsUpdate{call_id, patch ? CallSettings() : settings, patch});
   RemoveEndedLeases();
 }
 

@@ -16,7 +16,9 @@ class RemoteLeases {
 
   // The response that carries the result must also bring the edge's settings up to the controller's.
   RemoteLeaseGrant HandleReport(const NodeIdentity& edge_node, const EdgeReport& report, bool has_record);
-  void PublishSettings(const CallId& call_id, const CallSettings& settings);
+  // Sends `patch` instead of `settings` if it has a value.
+  void PublishSettings(const CallId& call_id, const CallSettings& settings,
+                       const std::optional<SettingsPatch>& patch);
   // Returns the edges that may serve the call under earlier settings, or whose media of that time is in
   // transit.
   std::vector<NodeId> ListOutdatedEdges(Epoch settings_version) const;

@@ -111,7 +111,9 @@ EdgeService::EdgeService(const EdgeContext& context, OverloadControl& overload, 
       remote_settings_handler_(context.messenger.RegisterHandler<RemoteSettingsUpdate>(
           [this](const MessageSender&, const RemoteSettingsUpdate& update) {
             const auto call = calls_.find(update.call_id);
-            if (call != calls_.end()) call->second.GetControllerLink().ApplySettings(update.settings);
+            if (call == calls_.end()) return;
+            call->second.GetControllerLink().ApplySettings(update.settings);
+            if (update.patch) call->second.GetControllerLink().ApplyPatch(*update.patch);
           })) {
   context_.speech_buffers = &speech_buffers_;
   if (context.remote_cells != nullptr && context.create_speech_sink) {

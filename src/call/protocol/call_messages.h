@@ -21,14 +21,15 @@ struct EdgeReportResponse {
   // Connections of the report whose participant has left or resumed elsewhere, or whose identity has joined
   // again.
   ConnectionGenerations superseded_generations;
-  // Set if the edge's settings are older.
+  // It or `settings_patch` is set if the edge's settings are older.
   std::optional<CallSettings> settings;
   // Connections that must wait: a handover of a participant whose current edge may not have reported yet, and
   // a session whose return must be committed first.
   ConnectionGenerations deferred_generations;
   RemoteLeaseGrant lease = RemoteLeaseGrant::kNone;  // Only for an edge of another cell.
+  std::optional<SettingsPatch> settings_patch;
 
-  RONDE_SERIALIZE(state, superseded_generations, settings, deferred_generations, lease)
+  RONDE_SERIALIZE(state, superseded_generations, settings, deferred_generations, lease, settings_patch)
 };
 
 // Everything that one edge node knows about a call. Sent on each change and each second.
@@ -67,13 +68,14 @@ struct EdgeReport {
   bool has_pending_join = false;
   // Of those `participants` that were sampled since the last report, or are in their grace period.
   std::vector<std::pair<ParticipantId, QualitySample>> quality_samples;
+  bool accepts_settings_patch = false;
 
   bool NeedsState() const { return !participants.empty() || !pending_handovers.empty() || has_pending_join; }
 
   RONDE_SERIALIZE(call_id, send_time, participants, demanded_renditions, state_version, previous_state,
                   settings_version, previous_settings, needs_h264_cameras, composite_viewers,
                   pending_handovers, loss_ages, track, acknowledgement_age, unadmitted_ids, has_pending_join,
-                  quality_samples)
+                  quality_samples, accepts_settings_patch)
 };
 
 struct CallStateUpdate {

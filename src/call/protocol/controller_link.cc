@@ -105,6 +105,17 @@ void ControllerLink::ApplySettings(const CallSettings& settings) {
   ScheduleReport();  // Confirms the version.
 }
 
+bool ControllerLink::ApplyPatch(const SettingsPatch& patch) {
+  if (patch.excerpt.version <= settings_.version) return true;
+  const bool has_base = patch.base_version == settings_.version;
+  if (has_base) {
+    patch.ApplyTo(settings_);
+    callbacks_.on_settings_changed();
+  }
+  ScheduleReport();  // Confirms the version, or asks for the settings.
+  return has_base;
+}
+
 void ControllerLink::SendReport() {
   // The report would continue a recorded meeting whose participants are gone.
   if (state_.recording_id && callbacks_.is_catching_up())
@@ -135,6 +146,7 @@ void ControllerLink::SendReport() {
     report.previous_settings = settings_;
   }
   report.settings_version = settings_.version;
+  report.accepts_settings_patch = true;
   has_changes_ = false;
   is_in_flight_ = true;
   earliest_report_time_ = now + kSpacingPerParticipant * (1 + std::ssize(report.participants));
@@ -181,6 +193,8 @@ void ControllerLink::HandleResponse(Result<EdgeReportResponse> response) {
   if (!response->deferred_generations.empty())
     report_timer_.StartNoLaterThan(scheduler_.GetNow() + kDeferralRetryDelay);
   if (response->settings) ApplySettings(*response->settings);
+  // The verdicts and the lease hold only with the controller's settings.
+  if (response->settings_patch && !ApplyPatch(*response->settings_patch)) return;
   callbacks_.on_acknowledged();
   if (response->state) HandleState(*std::move(response->state));
   for (const auto& [participant_id, generation] : response->superseded_generations) {

@@ -65,6 +65,8 @@ class ControllerLink {
   void HandleState(CallState state);
   // Ignores settings that are not newer.
   void ApplySettings(const CallSettings& settings);
+  // Returns false if the settings stay older than the patch, because they are not its base.
+  bool ApplyPatch(const SettingsPatch& patch);
 
   const CallState& GetState() const { return state_; }
   // Empty until the controller has answered.

@@ -85,9 +85,11 @@ struct CallSettingsNotice {
   using Response = SettingsOutcome;
 
   CallId call_id;
-  CallSettings settings;
+  CallSettings settings;  // Empty if `excerpt` has a value.
+  // Of the changed identities. It suffices for a composite, and for a controller that has the settings.
+  std::optional<CallSettings> excerpt;
 
-  RONDE_SERIALIZE(call_id, settings)
+  RONDE_SERIALIZE(call_id, settings, excerpt)
 };
 
 // The decision for one video slot.

@@ -3,7 +3,7 @@
 // An edge in another cell than a call's home serves it under a lease from the controller, since the home
 // cannot revoke that edge. See docs/develop/remote-edges.md and models/remote_lease.pml.
 
-#include "call/protocol/call_settings.h"
+#include "call/protocol/settings_patch.h"
 #include "cluster/membership/message.h"
 #include "cluster/membership/node_record.h"
 
@@ -28,9 +28,10 @@ struct RemoteSettingsUpdate {
   static constexpr MessageType kType{"call.remote_settings", PriorityChannel::kControl};
 
   CallId call_id;
-  CallSettings settings;
+  CallSettings settings;  // Empty if `patch` has a value.
+  std::optional<SettingsPatch> patch;
 
-  RONDE_SERIALIZE(call_id, settings)
+  RONDE_SERIALIZE(call_id, settings, patch)
 };
 
 // To each node of the cell. The response is true if the receiver has the sender's view or a later one, and no

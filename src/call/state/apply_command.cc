@@ -1,7 +1,5 @@
 #include "call/state/apply_command.h"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 
 #include "call/state/meter_confirmation.h"
@@ -55,16 +53,11 @@ Result<CallChanges> ApplyCommand(const CallRecord& record, const CallCommand& co
   const auto has_expired = [now](const RecentResult& entry) {
     return std::chrono::abs(now - entry.time) > kResultRetention;
   };
-  if (command.id != 0 && results.size() >= kMaxRecentResultCount &&
-      std::ranges::none_of(results, has_expired)) {
-    return Error{ErrorCode::kResourceExhausted, fmt::format("the call has had {} changes within {} s",
-                                                            results.size(), kResultRetention / 1s)};
-  }
   const Status status =
       std::visit([&](const auto& action) { return Apply(transition, action); }, command.action);
   if (!status) return status.GetError();
   UpdateMeter(transition);
-  if (command.id != 0) results.push_back({command.id, changes.result, now});
+  if (command.id != 0) results.push_back({command.id, changes.result, now, command.request_time});
   if (changes.head != record.head || !changes.sessions.empty() || !changes.dials.empty() ||
       !changes.live_streams.empty() || !changes.recording_edits.empty()) {
     std::erase_if(results, has_expired);

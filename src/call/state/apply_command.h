@@ -6,14 +6,14 @@
 
 namespace ronde {
 
-// Of the removed identities, and of the muted ones.
+// Of the removed identities, and of the muted ones. An identity with a session can be added beyond it.
 inline constexpr size_t kMaxRestrictedIdentityCount = 1000;
-// Of the overrides and the moves, in bytes. Each change of the settings sends them to every edge.
+// Of the encoded settings with such identities, in bytes. etcd accepts requests of 1.5 MiB.
+inline constexpr size_t kMaxSettingsSize = 1 << 20;
+// Of the overrides and the moves, in bytes.
 inline constexpr size_t kMaxHostControlSize = 256 << 10;
 // A repeat of a command is recognised for this long. The controller refuses a request that is older.
 inline constexpr TimeDelta kResultRetention = 10s;
-// Further commands with an ID are refused, since a delayed repeat of a forgotten one would undo later ones.
-inline constexpr size_t kMaxRecentResultCount = 2048;
 
 // The call's state machine. It is pure, and its cost does not depend on the number of sessions. A command
 // without an effect returns the head unchanged.

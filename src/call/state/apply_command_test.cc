@@ -63,8 +63,7 @@ TEST_F(ApplyCommandTest, RemembersEachCommandWhileItCanBeRepeated) {
   const CallCommand end{ChangeSettings{SettingsAction::kEnd, "", 24h}, 1};
   Apply(end);
   const ChangeSettings create{SettingsAction::kCreate, "", 24h};
-  for (uint64_t id = 2; id <= kMaxRecentResultCount; ++id) Apply({create, id});
-  EXPECT_EQ(Execute({create, UINT64_MAX}).GetError().code, ErrorCode::kResourceExhausted);
+  for (uint64_t id = 2; id <= 3000; ++id) Apply({create, id});
   now += kResultRetention;
   Apply(end);
   EXPECT_FALSE(Execute({CreateJoin(1, "alice")})->eviction);

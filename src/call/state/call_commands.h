@@ -204,6 +204,8 @@ struct CallCommand {
   uint64_t id = 0;
   // Set by the store: the open sessions and the slots that the tenant's limits leave to this call.
   TenantLimits limits;
+  // Of a command with an ID: when the cluster received it. Its repeats have the same.
+  std::optional<WallTime> request_time;
 };
 
 }  // namespace ronde

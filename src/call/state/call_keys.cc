@@ -87,7 +87,13 @@ std::vector<MetadataWrite> CreateCallWrites(const CallId& call_id, const CallRec
   for (const UsageMeter& meter : changes.closed_meters)
     writes.push_back({GetMeterKey(call_id, meter.number), UsageMeterFormat::Encode(meter)});
   if (const std::optional<CallSettings>& settings = changes.settings) {
-    add_write(kCallSettingsPrefix, settings->expiry_time.has_value(), CallSettingsFormat::Encode(*settings));
+    if (!head.settings_patch) {
+      add_write(kCallSettingsPrefix, settings->expiry_time.has_value(),
+                CallSettingsFormat::Encode(*settings));
+    } else if (!record.head.settings_patch ||
+               record.head.settings_patch->base_version != head.settings_patch->base_version) {
+      add_write(kCallSettingsPrefix, true, BaseSettingsFormat::Encode(*settings));
+    }
     if (settings->creation_time.has_value() != record.settings.creation_time.has_value())
       add_write(kCreatedCallPrefix, settings->creation_time.has_value(), "");
   }
@@ -166,17 +172,32 @@ std::vector<MetadataRange> CreateCallReads(const CallId& call_id) {
 }
 
 Result<CallRecord> DecodeCallReads(const MetadataResponse& response) {
+  if (response.reads.at(0).empty()) return DecodeCallReads(response, CallHead());
+  const MetadataEntry& entry = response.reads[0].front();
+  Result<CallHead> head = CallHeadFormat::Decode(entry.value, entry.key);
+  if (!head) return head.GetError();
+  return DecodeCallReads(response, *std::move(head));
+}
+
+Result<CallRecord> DecodeCallReads(const MetadataResponse& response, CallHead head) {
   CallRecord record;
-  for (const MetadataEntry& entry : response.reads.at(0)) {
-    Result<CallHead> head = CallHeadFormat::Decode(entry.value, entry.key);
-    if (!head) return head.GetError();
-    record.head = *std::move(head);
-  }
+  record.head = std::move(head);
   record.settings.version = record.head.settings_version;
   for (const MetadataEntry& entry : response.reads.at(1)) {
-    Result<CallSettings> settings = CallSettingsFormat::Decode(entry.value, entry.key);
+    const bool is_base = entry.value.starts_with(static_cast<char>(kBaseSettingsVersion));
+    Result<CallSettings> settings = is_base ? BaseSettingsFormat::Decode(entry.value, entry.key)
+                                            : CallSettingsFormat::Decode(entry.value, entry.key);
     if (!settings) return settings.GetError();
     record.settings = *std::move(settings);
+    const std::optional<SettingsPatch>& patch = record.head.settings_patch;
+    if (patch && patch->base_version <= record.settings.version &&
+        record.settings.version < patch->excerpt.version)
+      patch->ApplyTo(record.settings);
+    if (is_base && record.settings.version < record.head.settings_version) {
+      return Error{ErrorCode::kDataCorrupted,
+                   fmt::format("key={} has version={}, and the head has no patch up to version={}", entry.key,
+                               ToInteger(record.settings.version), ToInteger(record.head.settings_version))};
+    }
   }
   return record;
 }

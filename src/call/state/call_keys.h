@@ -3,7 +3,7 @@
 // The keys and values of calls in the metadata store:
 //
 //   heads/<call_id>                      CallHead
-//   settings/<call_id>                   CallSettings, until they expire
+//   settings/<call_id>                   CallSettings, until they expire; the head can have a patch
 //   sessions/<call_id>/<participant_id>  SessionRecord
 //   sessions/<...>/dialog                its dialog's ciphertext, which a claim leaves as it is
 //   sessions/<call_id>/dial-<dial_id>    DialRecord, which is read with the sessions
@@ -30,6 +30,9 @@ inline constexpr std::string_view kCreatedCallPrefix = "/ronde/calls/created/";
 
 using CallHeadFormat = RecordFormat<CallHead, 1>;
 using CallSettingsFormat = RecordFormat<CallSettings, 1>;
+// Of settings that are incomplete without `CallHead::settings_patch`.
+inline constexpr uint8_t kBaseSettingsVersion = 2;
+using BaseSettingsFormat = RecordFormat<CallSettings, kBaseSettingsVersion>;
 using SessionFormat = RecordFormat<SessionRecord, 1>;
 using DialFormat = RecordFormat<DialRecord, 1>;
 using LiveStreamFormat = RecordFormat<LiveStreamRecord, 1>;
@@ -80,5 +83,7 @@ bool IsHeadFromBackup(const MetadataEntry& entry, uint32_t generation);
 std::vector<MetadataRange> CreateCallReads(const CallId& call_id);
 // Returns a record without sessions. `response` starts with the results of `CreateCallReads`.
 Result<CallRecord> DecodeCallReads(const MetadataResponse& response);
+// Likewise, with the head of another cell's copy.
+Result<CallRecord> DecodeCallReads(const MetadataResponse& response, CallHead head);
 
 }  // namespace ronde

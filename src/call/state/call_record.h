@@ -8,10 +8,10 @@
 #include <string>
 #include <vector>
 
-#include "call/protocol/call_settings.h"
 #include "call/protocol/dial_messages.h"
 #include "call/protocol/dialog_messages.h"
 #include "call/protocol/live_stream_messages.h"
+#include "call/protocol/settings_patch.h"
 #include "call/state/usage_meter.h"
 #include "recording/model/recording_types.h"
 
@@ -188,9 +188,19 @@ struct RecentResult {
   uint64_t command_id = 0;
   CommandResult result;
   WallTime time;
+  std::optional<WallTime> request_time;  // See `CallCommand`.
 
   bool operator==(const RecentResult&) const = default;
-  RONDE_SERIALIZE(command_id, result, time)
+  RONDE_SERIALIZE(command_id, result, time, request_time)
+};
+
+// Describes the results that have left a head before they expired. See `RecentResults`.
+struct DroppedResults {
+  WallTime max_request_time;
+  WallTime time;  // When the last one left.
+
+  bool operator==(const DroppedResults&) const = default;
+  RONDE_SERIALIZE(max_request_time, time)
 };
 
 // Each transaction of the call rewrites it, so its size depends on neither the sessions nor the settings.
@@ -208,7 +218,7 @@ struct CallHead {
   std::optional<RecordingIntent> recording;
   // Of the last request that stopped a recording or ended the call.
   std::optional<WallTime> stop_request_time;
-  // Of the API's commands in the last `kResultRetention`, the oldest first.
+  // Of the API's newest commands in the last `kResultRetention`, the oldest first.
   std::vector<RecentResult> recent_results;
   // The sessions that were closed in the last seconds, the oldest first. A repeat of their joins must not
   // open them again.
@@ -232,6 +242,10 @@ struct CallHead {
   std::optional<uint32_t> active_stream_count;
   // The event entries from this sequence on are not in the outbox yet. Zero if all are. See `RouteEvents`.
   uint64_t first_held_sequence = 0;
+  std::optional<DroppedResults> dropped_results;
+  // While the call writes much: all changes since the settings' key was written. It applies to each version
+  // from its base on, since another cell's copy of that key can be newer.
+  std::optional<SettingsPatch> settings_patch;
   Bytes unknown_fields;
 
   // An active call has a timeout pending, so it needs a controller although no edge may report it.
@@ -243,7 +257,7 @@ struct CallHead {
   RONDE_SERIALIZE(controller, sequence, settings_version, meeting_number, end_sequence, presence_time,
                   recording, stop_request_time, recent_results, expiry_time, closed_sessions, room_filter,
                   credentials, pending_dial_count, recent_leavers, generation_offset, is_metered, meter,
-                  active_stream_count, first_held_sequence)
+                  active_stream_count, first_held_sequence, dropped_results, settings_patch)
 };
 
 class CallRecord {

@@ -84,8 +84,10 @@ void CallStore::AddRequest(Request request) {
 
 void CallStore::ScheduleCommit() {
   needs_attempt_ = true;
-  if (tasks_.GetTaskCount() == 0)
-    attempt_timer_.StartNoLaterThan(std::max(context_.scheduler.GetNow(), retry_time_));
+  if (tasks_.GetTaskCount() > 0) return;
+  // No more commands can share a full transaction, and a removal may wait behind them.
+  const Timestamp write_time = was_batch_full_ ? Timestamp() : write_budget_.GetNextWriteTime();
+  attempt_timer_.StartNoLaterThan(std::max({context_.scheduler.GetNow(), retry_time_, write_time}));
 }
 
 void CallStore::ScheduleRead() {
@@ -198,6 +200,7 @@ Task<CallStore::Reservation> CallStore::ReserveCapacity() {
 
 Task<Result<bool>> CallStore::CommitCommands(const Reservation& reservation) {
   const Batch batch = PrepareBatch(reservation);
+  was_batch_full_ = batch.IsFull();
   if (!batch.needs_write && batch.results.empty()) {
     backoff_.Reset();
     WaitForCopyOfEvents();
@@ -235,8 +238,7 @@ Result<CallRecord> CallStore::DecodeRecord(const MetadataResponse& response) {
   const CellTable& table = context_.home_claimer->GetTable();
   // The other keys then belong to the copy of a call that has its home elsewhere.
   if (!IsInherited(*copy, table)) return CallRecord();
-  Result<CallRecord> record = DecodeCallReads(response);
-  if (record) record->head = copy->head;
+  Result<CallRecord> record = DecodeCallReads(response, copy->head);
   copy_revision_ = GetKeyRevision(response.reads[2]);
   lost_protection_ = table.FindCell(copy->cell)->protection;
   return record;
@@ -293,6 +295,7 @@ Task<Status> CallStore::ReadRecord() {
       co_return Error{ErrorCode::kUnavailable, "the call has changed between two pages of its sessions"};
   }
   committed_ = *std::move(record);
+  recent_results_.HandleRead(committed_.head);
   head_revision_ = head_revision;
   needs_read_ = is_working_current_ = false;
   const Incarnation self = context_.membership.GetSelf().identity.incarnation;
@@ -363,7 +366,7 @@ CallStore::Batch CallStore::PrepareBatch(const Reservation& reservation) {
     CallCommand command = entry->second.create_command(working_);
     command.limits = reservation.limits;
     const Epoch settings_version = working_.head.settings_version;
-    Result<CommandResult> result = AddCommand(batch, command);
+    Result<CommandResult> result = AddRequestedCommand(batch, command);
     if (!reservation.status && IsTenantRefusal(result)) result = reservation.status.GetError();
     batch.results.emplace(entry->first, std::move(result));
     if (copier_ && ((command.id != 0 && !std::holds_alternative<Barrier>(command.action)) ||
@@ -373,7 +376,54 @@ CallStore::Batch CallStore::PrepareBatch(const Reservation& reservation) {
     close_ended_sessions();
   }
   AddOutboxEntries(batch);
+  CompleteHead(batch);
   return batch;
+}
+
+Result<CommandResult> CallStore::AddRequestedCommand(Batch& batch, const CallCommand& command) {
+  if (auto result = recent_results_.FindResult(working_.head, command, context_.scheduler.GetWallTime()))
+    return *std::move(result);
+  const Status status = write_budget_.CheckCommand(working_, command, context_.scheduler.GetNow());
+  if (status) return AddCommand(batch, command);
+  context_.counters.Increment("call_commands_rate_limited");
+  return status.GetError();
+}
+
+bool CallStore::NeedsPatches() const {
+  return write_budget_.GetExcess(context_.scheduler.GetNow()) >= WriteBudget::kPatchExcess;
+}
+
+void CallStore::CompleteHead(Batch& batch) {
+  if (!batch.needs_write && !HasObsoletePatch()) return;
+  CallHead& head = working_.head;
+  is_working_current_ = false;
+  // Another cell's copy is identified by its sequence.
+  if (!std::exchange(batch.needs_write, true)) ++head.sequence;
+  recent_results_.TakeResults(committed_.head, head, context_.scheduler.GetWallTime());
+  const std::optional<SettingsPatch>& previous = committed_.head.settings_patch;
+  head.settings_patch = CreateSettingsPatch(batch.changes.settings.has_value());
+  if (previous && (!head.settings_patch || head.settings_patch->base_version != previous->base_version))
+    batch.changes.settings = working_.settings;
+  batch.changes.head = head;
+}
+
+std::optional<SettingsPatch> CallStore::CreateSettingsPatch(bool has_changed) {
+  const CallSettings& settings = working_.settings;
+  std::optional<SettingsPatch> patch = committed_.head.settings_patch;
+  if (!NeedsPatches() || (!patch && !has_changed) || !settings.expiry_time || !AreSettingsLarge(settings))
+    return std::nullopt;
+  if (patch) {
+    if (has_changed) {
+      patch->identities.merge(ListChangedIdentities(committed_.settings, settings));
+      patch->excerpt = CreateExcerpt(settings, patch->identities);
+    }
+    if (patch->identities.empty()) return patch;
+    // Each transaction writes the patch again. Once that has cost as much as the settings, those are written.
+    written_patch_size_ += Serialize(*patch).size();
+    if (written_patch_size_ < Serialize(settings).size()) return patch;
+  }
+  written_patch_size_ = 0;
+  return SettingsPatch{settings.version};
 }
 
 void CallStore::AddOutboxEntries(Batch& batch) {
@@ -492,6 +542,8 @@ Task<Result<bool>> CallStore::CommitBatch(const Batch& batch) {
   if (!recordings) co_return recordings.GetError();
 
   const Result<MetadataResponse> response = co_await ExecuteTransaction(transaction);
+  if (response && response->conditions_held)
+    write_budget_.AddWrites(transaction.writes, context_.scheduler.GetNow());
   if (!response || !response->conditions_held) {
     needs_read_ = true;
     needs_fence_ |= !response && batch.needs_write;

@@ -11,7 +11,9 @@
 #include "call/state/call_commands.h"
 #include "call/state/call_copier.h"
 #include "call/state/home_claimer.h"
+#include "call/state/recent_results.h"
 #include "call/state/tenant_client.h"
+#include "call/state/write_budget.h"
 #include "cluster/membership/membership.h"
 #include "recording/catalog/recording_catalog.h"
 
@@ -90,6 +92,10 @@ class CallStore {
   bool IsReadPending() const { return needs_read_; }
   // Nothing is left to commit or to resolve, as of the last attempt.
   bool IsSettled() const { return IsIdle() && is_usable_ && !needs_read_ && !needs_fence_; }
+  // A new store would have a new `WriteBudget`.
+  bool HasWriteExcess() const { return write_budget_.GetExcess(context_.scheduler.GetNow()) > 0; }
+  // The next commit moves the head's patch to the settings' key.
+  bool HasObsoletePatch() const { return committed_.head.settings_patch && !NeedsPatches(); }
   // Nothing of the call is needed any more, so the next commit deletes its head.
   bool HasExpired() const;
   // Without the slots that a transaction in flight releases.
@@ -136,7 +142,12 @@ class CallStore {
   // Applies the due commands and the waiting requests to `working_`.
   Batch PrepareBatch(const Reservation& reservation);
   Result<CommandResult> AddCommand(Batch& batch, const CallCommand& command);
+  Result<CommandResult> AddRequestedCommand(Batch& batch, const CallCommand& command);
   void AddOutboxEntries(Batch& batch);
+  bool NeedsPatches() const;
+  // Decides what the batch's head has of the settings and of the recent results.
+  void CompleteHead(Batch& batch);
+  std::optional<SettingsPatch> CreateSettingsPatch(bool has_changed);
   // Schedules the commit that moves the held events to the outbox.
   void WaitForCopyOfEvents();
   // Adds the records that `edits` change to `transaction`, and returns them.
@@ -178,6 +189,10 @@ class CallStore {
   bool needs_attempt_ = false;
   bool is_waiting_for_copy_ = false;
   uint64_t delivered_end_sequence_ = 0;  // See `EventRouting`.
+  WriteBudget write_budget_;
+  bool was_batch_full_ = false;
+  size_t written_patch_size_ = 0;  // In bytes, since the settings' key was written.
+  RecentResults recent_results_;
   std::map<uint64_t, Request> requests_;
   uint64_t next_request_number_ = 0;
   std::string last_error_;

@@ -1,55 +1,11 @@
 #include "call/state/call_store.h"
 
 #include "call/state/call_keys.h"
-#include "call/state/call_state_test_support.h"
+#include "call/state/call_store_test_support.h"
 #include "cluster/membership/membership_keys.h"
-#include "testing/fake_cluster/fake_cluster.h"
 
 namespace ronde {
 namespace {
-
-using Outcome = std::optional<Result<CommandResult>>;
-
-struct TestStore {
-  explicit TestStore(simulation::FakeNode& fake_node) : node(fake_node) {}
-
-  std::shared_ptr<Outcome> Request(const CallCommand& command, TimeDelta timeout = 5s) {
-    const auto outcome = std::make_shared<Outcome>();
-    store.AddRequest({[command](const CallRecord&) { return command; }, node.host.GetNow() + timeout,
-                      [outcome](const Result<CommandResult>& result) { *outcome = result; }});
-    return outcome;
-  }
-
-  simulation::FakeNode& node;
-  RecordingCatalog catalog{node.host, node.host.GetMetadataStore(), nullptr, [](const auto&...) {}};
-  CallStoreContext context{node.host, *node.membership, node.host.GetMetadataStore(),
-                           catalog,   node.counters,    true};
-  CallStore store{context,
-                  "call",
-                  {[](const CallRecord&) { return std::vector<CallCommand>(); }, [](const CallChanges*) {}}};
-};
-
-class CallStoreTest : public testing::Test {
- protected:
-  Result<CommandResult> Execute(TestStore& store, const CallCommand& command) {
-    const std::shared_ptr<Outcome> outcome = store.Request(command);
-    EXPECT_TRUE(world_.RunUntil([&] { return outcome->has_value(); }, 6s));
-    return outcome->value();
-  }
-  size_t CountSessions() { return metadata_.ReadRange({GetSessionPrefix("call"), true}).size(); }
-  std::vector<CallEvent> ReadOutbox() {
-    std::vector<CallEvent> events;
-    for (const MetadataEntry& entry : metadata_.ReadRange({GetOutboxPrefix("call"), true}))
-      std::ranges::copy(OutboxFormat::Decode(entry.value, entry.key)->events, std::back_inserter(events));
-    return events;
-  }
-
-  simulation::SimulatedWorld world_;
-  simulation::SimulatedMetadataService& metadata_ = world_.GetMetadataService();
-  simulation::FakeCluster cluster_{world_, 3};
-  TestStore first_{cluster_.GetNode(0)};
-  TestStore second_{cluster_.GetNode(1)};
-};
 
 TEST_F(CallStoreTest, OutdatedStoreNeitherAdmitsNorRefusesFromItsCopy) {
   ASSERT_TRUE(Execute(first_, {ChangeSettings{SettingsAction::kRemove, "alice", 24h}}));

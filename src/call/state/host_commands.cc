@@ -21,6 +21,15 @@ auto ClearWaitingFlag(CallSettings& settings, std::map<std::string, AccessOverri
   return entry->second == AccessOverride() ? settings.overrides.erase(entry) : std::next(entry);
 }
 
+size_t GetHostControlSize(const CallSettings& settings) {
+  size_t size = 0;
+  for (const auto& [identity, entry] : settings.overrides)
+    size += kEntryOverhead + identity.size() + (entry.metadata ? entry.metadata->size() : 0);
+  for (const auto& [identity, move] : settings.moves)
+    size += 3 * kEntryOverhead + identity.size() + move.destination.size();
+  return size;
+}
+
 }  // namespace
 
 Status CheckModerator(const CallRecord& record, ParticipantId moderator_id) {
@@ -117,14 +126,12 @@ void EndHostControls(CallSettings& settings) {
   settings.entry_policy.is_locked = false;
 }
 
-Status LimitHostControls(WallTime now, CallSettings& settings) {
-  std::erase_if(settings.moves, [now](const auto& entry) { return entry.second.expiry_time <= now; });
-  size_t size = 0;
-  for (const auto& [identity, entry] : settings.overrides)
-    size += kEntryOverhead + identity.size() + (entry.metadata ? entry.metadata->size() : 0);
-  for (const auto& [identity, move] : settings.moves)
-    size += 3 * kEntryOverhead + identity.size() + move.destination.size();
-  if (size <= kMaxHostControlSize) return kOk;
+Status LimitHostControls(const Transition& transition, CallSettings& settings) {
+  std::erase_if(settings.moves,
+                [&](const auto& entry) { return entry.second.expiry_time <= transition.now; });
+  const size_t size = GetHostControlSize(settings);
+  // Returns from a move add overrides, which cannot be refused.
+  if (size <= kMaxHostControlSize || size <= GetHostControlSize(transition.record.settings)) return kOk;
   return Error{ErrorCode::kResourceExhausted,
                fmt::format("the call's permissions, admissions, metadata and moves would take {} bytes, and "
                            "the limit is {}",

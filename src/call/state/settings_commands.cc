@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/serialization.h"
 #include "call/protocol/pin_identity.h"
 #include "call/state/apply_command.h"
 #include "call/state/transition.h"
@@ -19,6 +20,20 @@ void LimitReadmissions(CallSettings& settings) {
   auto& numbers = settings.min_session_numbers;
   while (!numbers.empty() && numbers.size() + settings.removals.size() > kMaxRestrictedIdentityCount)
     numbers.erase(std::ranges::min_element(numbers, {}, [](const auto& entry) { return entry.second; }));
+}
+
+Status CheckRestrictionCount(const CallRecord& record, const ChangeSettings& command,
+                             const CallSettings& settings) {
+  const bool is_mute = command.action == SettingsAction::kMute;
+  const auto get_count = [is_mute](const CallSettings& version) {
+    return is_mute ? version.muted_kinds_by_identity.size() : version.removals.size();
+  };
+  if (get_count(settings) <= std::max(kMaxRestrictedIdentityCount, get_count(record.settings)) ||
+      (record.FindSession(command.identity) != nullptr && Serialize(settings).size() <= kMaxSettingsSize))
+    return kOk;
+  return Error{ErrorCode::kResourceExhausted,
+               fmt::format("the call already has {} {} identities", get_count(record.settings),
+                           is_mute ? "muted" : "removed")};
 }
 
 void SetLayout(Transition& transition, const ChangeSettings& command, CallSettings& settings) {
@@ -124,12 +139,8 @@ Status Apply(Transition& transition, const ChangeSettings& command) {
       break;
   }
   LimitReadmissions(settings);
-  if (Status status = LimitHostControls(now, settings); !status) return status;
-  if (std::max(settings.removals.size(), muted_kinds.size()) > kMaxRestrictedIdentityCount) {
-    return Error{ErrorCode::kResourceExhausted,
-                 fmt::format("the call already has {} {} identities", kMaxRestrictedIdentityCount,
-                             command.action == SettingsAction::kMute ? "muted" : "removed")};
-  }
+  if (Status status = LimitHostControls(transition, settings); !status) return status;
+  if (Status status = CheckRestrictionCount(transition.record, command, settings); !status) return status;
   StoreSettings(transition, std::move(settings));
   return kOk;
 }

@@ -87,8 +87,8 @@ void UpdateParticipant(Transition& transition, const std::string& identity, cons
                        CallSettings& settings);
 Status MoveParticipants(Transition& transition, const ChangeSettings& command, CallSettings& settings);
 void EndHostControls(CallSettings& settings);
-// Drops expired moves. Fails if the overrides and the moves exceed `kMaxHostControlSize`.
-Status LimitHostControls(WallTime now, CallSettings& settings);
+// Drops expired moves. Fails if the overrides and the moves have grown, and exceed `kMaxHostControlSize`.
+Status LimitHostControls(const Transition& transition, CallSettings& settings);
 
 // usage_commands.cc
 Status Apply(Transition& transition, const ReportSlots& command);

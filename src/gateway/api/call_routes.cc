@@ -312,8 +312,15 @@ CallRoutes::Response CallRoutes::ApplyChange(ChangeSettings change, ApiRequest a
   Channel<Result<RecordingSummary>> stops;
   if (response->result.recording_id)
     recording_service_.WaitForStop(*response->result.recording_id, stops.CreateCallback());
-  const CallSettingsNotice notice{request->call_id, response->settings};
-  const std::vector<NodeId> unreachable_nodes = co_await settings_publisher_.PublishSettings(notice);
+  CallSettingsNotice notice{request->call_id};
+  (response->is_excerpt ? notice.excerpt.emplace() : notice.settings) = response->settings;
+  // The excerpt of one command lacks the identities of the others.
+  const bool is_notice_complete =
+      !response->is_excerpt || request->change.destinations.size() <= kMaxMovesPerCommand;
+  const Task<std::vector<NodeId>> publication =
+      is_notice_complete ? settings_publisher_.PublishSettings(notice)
+                         : settings_publisher_.PublishStoredSettings(notice.call_id);
+  const std::vector<NodeId> unreachable_nodes = co_await publication;
   if (!unreachable_nodes.empty()) {
     co_return Error{
         ErrorCode::kUnavailable,

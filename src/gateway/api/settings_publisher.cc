@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/io/backoff.h"
+#include "call/controller/command_client.h"
 #include "call/protocol/controller_link.h"
 
 // See base/io/task.h for why no temporary is part of a co_await expression.
@@ -41,6 +42,9 @@ Task<std::vector<NodeId>> SettingsPublisher::PublishSettings(CallSettingsNotice 
     // A prompt refusal only means that two views differ for a moment.
     const bool needs_all_nodes = response ? response->may_have_unknown_edges
                                           : context_.scheduler.GetNow() - start_time >= kRequestTimeout;
+    // An edge that the controller does not reach needs the whole settings.
+    if (notice.excerpt && (needs_all_nodes || (response && !response->unreachable_nodes.empty())))
+      co_return co_await PublishStoredSettings(notice.call_id);
     std::set<NodeId> node_ids;
     if (response) node_ids.insert(response->unreachable_nodes.begin(), response->unreachable_nodes.end());
     if (response) node_ids.insert(response->composite_nodes.begin(), response->composite_nodes.end());
@@ -65,6 +69,37 @@ Task<std::vector<NodeId>> SettingsPublisher::PublishSettings(CallSettingsNotice 
   if (const Timestamp now = context_.scheduler.GetNow(); now < revoked_edge_stop_time_)
     co_await SleepFor(context_.scheduler, revoked_edge_stop_time_ - now);
   co_return std::vector<NodeId>();
+}
+
+Task<std::vector<NodeId>> SettingsPublisher::PublishStoredSettings(CallId call_id) {
+  Channel<std::vector<NodeId>> outcomes;
+  const bool is_running = waiters_.contains(call_id);
+  waiters_[call_id].emplace_back(outcomes.CreateCallback());
+  if (!is_running) StartPublication(call_id);
+  co_return co_await outcomes.Receive();
+}
+
+void SettingsPublisher::StartPublication(const CallId& call_id) {
+  auto callbacks = std::exchange(waiters_.at(call_id), {});
+  if (callbacks.empty()) return static_cast<void>(waiters_.erase(call_id));
+  tasks_.AddTask(ReadAndPublishSettings(call_id), [this, call_id, callbacks = std::move(callbacks)](
+                                                      const std::vector<NodeId>& unreachable_nodes) {
+    for (const auto& callback : callbacks) callback(unreachable_nodes);
+    StartPublication(call_id);
+  });
+}
+
+Task<std::vector<NodeId>> SettingsPublisher::ReadAndPublishSettings(CallId call_id) {
+  const Timestamp deadline = context_.scheduler.GetNow() + kPublicationTimeout;
+  for (Backoff backoff(kRetryBackoff); context_.scheduler.GetNow() < deadline;) {
+    const Result<CallRecord> record = co_await ReadStoredCall(context_, call_id);
+    if (record && record->settings.expiry_time) {
+      const CallSettingsNotice notice{call_id, record->settings};
+      co_return co_await PublishSettings(notice);
+    }
+    co_await SleepFor(context_.scheduler, backoff.TakeDelay(context_.scheduler));
+  }
+  co_return std::vector(1, SelectController(context_.membership, call_id).id);
 }
 
 }  // namespace ronde

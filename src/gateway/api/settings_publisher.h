@@ -15,12 +15,20 @@ class SettingsPublisher {
 
   // Retries for longer than the revocation of a failed node takes. Returns the nodes that have not confirmed.
   Task<std::vector<NodeId>> PublishSettings(CallSettingsNotice notice);
+  // Likewise for the settings that are stored now. Concurrent requests of a call share one publication.
+  Task<std::vector<NodeId>> PublishStoredSettings(CallId call_id);
 
  private:
+  void StartPublication(const CallId& call_id);
+  Task<std::vector<NodeId>> ReadAndPublishSettings(CallId call_id);
+
   const ControllerContext& context_;
   ScatterGatherQuery& scatter_gather_query_;
   Timestamp revoked_edge_stop_time_ = Timestamp::min();
   Registration membership_observer_;
+  // Has each call with a running publication, and the callbacks that wait for its next one.
+  std::map<CallId, std::vector<std::function<void(std::vector<NodeId>)>>> waiters_;
+  TaskSet tasks_{context_.scheduler};
 };
 
 }  // namespace ronde

@@ -226,13 +226,14 @@ std::vector<CallId> NodeIncarnation::ListServedCalls() const {
 }
 
 void NodeIncarnation::ApplyNotice(const CallSettingsNotice& notice) {
+  const CallSettings& settings = notice.excerpt ? *notice.excerpt : notice.settings;
   const auto is_forbidden = [&](ParticipantId participant_id, const TileOwner& owner,
                                 std::optional<SourceKind> kind) {
     // What its token forbids was never published, unless an override has allowed it.
     const Participant participant{
         .id = participant_id, .identity = owner.identity, .session_number = owner.session_number};
-    return notice.settings.FindEviction(participant) || !notice.settings.GetAccess(participant).IsListed() ||
-           (kind && !notice.settings.CanPublish(participant, *kind));
+    return settings.FindEviction(participant) || !settings.GetAccess(participant).IsListed() ||
+           (kind && !settings.CanPublish(participant, *kind));
   };
   rendition_host_.RemoveTiles(notice.call_id, is_forbidden);
   if (edge_.GetCalls().contains(notice.call_id))

@@ -185,6 +185,25 @@ TEST_F(CellTakeoverTest, LiveStreamContinuesFromThePartner) {
   EXPECT_EQ(alice.FindLastMessage("call").at("streaming"), true);
 }
 
+TEST_F(CellTakeoverTest, PartnerHasTheChangesThatWereStoredAsAPatch) {
+  StartCall();
+  api_node_index_ = 5 * home_;
+  for (int index = 0; index < 100; ++index) {
+    RequestJson("PATCH", fmt::format("/v1/calls/call/participants/{}", index),
+                fmt::format(R"({{"metadata": "{:1000}"}})", index));
+  }
+  Post("participants/rex/remove");
+  const MetadataResponse stored =
+      *cluster_.GetMetadataService(home_).ApplyTransaction({.reads = CreateCallReads("call")});
+  ASSERT_THAT(DecodeCallReads(stored)->head.settings_patch.value().identities, Contains("rex"));
+  cluster_.KillCell(home_);
+  WaitForTakeover(home_);
+  api_node_index_ = 5 * partner_;
+  EXPECT_EQ(GetCall().at("removed_identities"), json::array{"rex"});
+  EXPECT_EQ(Post("participants/99/mute").at("overrides").at("metadata"),
+            json::value(fmt::format("{:1000}", 99)));
+}
+
 TEST_F(CellTakeoverTest, StartsRegionalIdsOnceTheLostCellIsFenced) {
   cluster_.KillCell(0);
   CreateCall(5, "region-eu.new", 503);

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "base/io/metadata_store.h"
+#include "call/state/call_commands.h"
+
+namespace ronde {
+
+// Bounds the bytes that one call writes to the metadata store, which keeps each revision for minutes. The
+// excess is what the call has written beyond `kRate`. See docs/develop/call-state.md.
+class WriteBudget {
+ public:
+  static constexpr size_t kRate = 128 << 10;  // In bytes per second.
+  // From this excess on, changes of large settings are stored as a patch.
+  static constexpr size_t kPatchExcess = 1 << 20;
+  // From this one, transactions are spaced, so that more commands share each.
+  static constexpr size_t kPacingExcess = 8 << 20;
+  // From this one, changes of the settings are refused, unless they are restrictions.
+  static constexpr size_t kMaxChangeExcess = 12 << 20;
+  // From this one, so are joins and starts.
+  static constexpr size_t kMaxExcess = 16 << 20;
+
+  void AddWrites(const std::vector<MetadataWrite>& writes, Timestamp now);
+  size_t GetExcess(Timestamp now) const;
+  // The earliest time of the next transaction, unless the last one was full.
+  Timestamp GetNextWriteTime() const { return next_write_time_; }
+  // Accepts every command that restricts, stops or ends something, and those of the cluster itself.
+  Status CheckCommand(const CallRecord& record, const CallCommand& command, Timestamp now) const;
+
+ private:
+  Timestamp zero_excess_time_;
+  Timestamp next_write_time_;
+};
+
+}  // namespace ronde
