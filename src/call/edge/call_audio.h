@@ -45,8 +45,16 @@ class CallAudio {
     speech_tap_.MarkDroppedPacket();
     if (speech_sink_) speech_sink_->MarkDroppedPacket(packet);
   }
-  // Likewise while the connection waits for its admission, as during an interruption.
+  // The audio feed gets no packet of a connection that waits for its admission.
   void MarkUnadmittedPacket() { speech_tap_.MarkDroppedPacket(); }
+  // The recording gets such a packet, which arrived `age` ago, after the admission, or else a marker.
+  void RecordUnadmittedPacket(const Participant& speaker, const FramePointer& packet, TimeDelta age) {
+    if (speech_sink_)
+      speech_sink_->WritePacket(speaker.identity, packet, packet->audio_level < kSilentAudioLevel, age);
+  }
+  void MarkUnrecordedPacket(TimeDelta age) {
+    if (speech_sink_) speech_sink_->MarkDroppedInterval(age, age);
+  }
   // The participant's speech is recorded later by `message.delay`.
   void HandleTileDelay(const TileDelayMessage& message) {
     tile_delays_.SetDelay(message.participant_id, message.delay, context_.scheduler.GetNow());

@@ -20,6 +20,8 @@ constexpr uint32_t kFramesPerDelaySample = 31;
 constexpr TimeDelta kMinStallDuration = 300ms;
 // Twice the interval of a silent microphone's packets.
 constexpr TimeDelta kMinInterruptionDuration = 800ms;
+// Covers an admission without a fault, also from another region. A mute could begin and end in a longer time.
+constexpr TimeDelta kMaxUnadmittedAudioAge = 1s;
 
 }  // namespace
 
@@ -34,6 +36,7 @@ ParticipantSession::ParticipantSession(const EdgeContext& context, EdgeCall& cal
 ParticipantSession::~ParticipantSession() {
   if (!is_member_) return;
   FlushAudio();
+  DiscardUnadmittedAudio({});
   ReportQuality();
   call_.RemoveMember(participant_, has_left_, leave_age_, egress_->GetMeter().GetTotal());
 }
@@ -74,6 +77,8 @@ void ParticipantSession::AddMicrophone(int track_index, bool is_enabled) {
   source.audio_ingress = std::make_unique<AudioIngress>(
       context_.scheduler, context_.counters, [this](const std::shared_ptr<Frame>& packet) {
         packet->sync_delay = lip_sync_.AssignAudioDelay(*packet);
+        if (unadmitted_packet_age_)
+          return call_.GetAudio().RecordUnadmittedPacket(participant_, packet, *unadmitted_packet_age_);
         call_.GetAudio().PublishPacket(participant_, packet);
       });
   const std::vector<TrackParameters>& tracks = connection_->GetParameters().tracks;
@@ -98,6 +103,27 @@ void ParticipantSession::FlushAudio() {
   for (const auto& [track_index, source] : sources_by_track_) {
     if (source.repair_buffer) source.repair_buffer->Flush();
   }
+}
+
+void ParticipantSession::DiscardUnadmittedAudio(TimeDelta min_age) {
+  std::erase_if(unadmitted_audio_, [&](const ReceivedFrame& received) {
+    const TimeDelta age = std::max(0us, context_.scheduler.GetNow() - received.arrival_time);
+    if (age >= min_age) call_.GetAudio().MarkUnrecordedPacket(age);
+    return age >= min_age;
+  });
+}
+
+// It is too late for the listeners.
+void ParticipantSession::RecordUnadmittedAudio() {
+  if (!CanPublish(SourceKind::kMicrophone)) unadmitted_audio_.clear();
+  DiscardUnadmittedAudio(kMaxUnadmittedAudioAge);
+  for (const ReceivedFrame& received : std::exchange(unadmitted_audio_, {})) {
+    unadmitted_packet_age_ = context_.scheduler.GetNow() - received.arrival_time;
+    PublishAudio(
+        sources_by_track_.at(received.track_index),
+        {received.frame, !received.lacks_audio_level, received.sequence_number, received.lost_packet_count});
+  }
+  unadmitted_packet_age_.reset();
 }
 
 VideoIngress& ParticipantSession::AddVideoSource(int track_index, SourceKind kind, Codec codec,
@@ -226,6 +252,7 @@ void ParticipantSession::HandleInterruption() {
 
 void ParticipantSession::GrantAccess() {
   access_ = Access::kAdmitted;
+  RecordUnadmittedAudio();
   if (std::exchange(is_interrupted_, false)) observer_.HandleInterruption(false);
   callbacks_.on_admitted();
   ApplyAccess({.is_waiting = true});
@@ -253,6 +280,7 @@ void ParticipantSession::ApplyAccess(const ParticipantAccess& previous) {
 
 void ParticipantSession::HandleEviction(DepartureReason reason) {
   access_ = Access::kEvicted;
+  unadmitted_audio_.clear();
   if (reason == DepartureReason::kMoved) forwarding_ = call_.GetSettings().FindForwarding(participant_);
   for (const auto& request : std::exchange(waiting_requests_, {})) request(CheckAccess());
   codec_timer_.Stop();
@@ -409,15 +437,13 @@ void ParticipantSession::HandleFrame(const ReceivedFrame& received) {
     if (source.video_ingress)
       source.video_ingress->HandleUnpublishedFrame(received.layer_index, *received.frame);
     // An interruption returns the sessions to `kPending`.
-    const bool is_suspended =
-        access_ == Access::kPending && call_.GetControllerLink().IsInterrupted() && !are_sources_hidden_;
+    const bool is_suspended = access_ == Access::kPending && !are_sources_hidden_;
     if (source.audio_ingress && !is_handover_pending_ && (access_ == Access::kAdmitted || is_suspended))
       call_.GetAudio().MarkDroppedPacket(*received.frame);
     return;
   }
   if (!frame_limiter_.AdmitFrame(received.frame->payload.size(), context_.scheduler.GetNow())) {
-    if (source.audio_ingress && access_ == Access::kAdmitted)
-      call_.GetAudio().MarkDroppedPacket(*received.frame);
+    if (source.audio_ingress) call_.GetAudio().MarkDroppedPacket(*received.frame);
     return context_.counters.Increment("edge_rate_limited_frames");
   }
   if (source.kind != SourceKind::kScreen) DetectInterruption(received.arrival_time);
@@ -438,6 +464,9 @@ void ParticipantSession::HandleFrame(const ReceivedFrame& received) {
                                 received.sequence_number, received.lost_packet_count,
                                 received.fills_gap,       received.repair_time};
     source.repair_buffer ? source.repair_buffer->AddPacket(std::move(packet)) : PublishAudio(source, packet);
+  } else if (!are_sources_hidden_ && !received.fills_gap) {
+    DiscardUnadmittedAudio(kMaxUnadmittedAudioAge);
+    unadmitted_audio_.push_back(received);
   }
 }
 

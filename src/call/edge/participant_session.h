@@ -149,6 +149,9 @@ class ParticipantSession final : private EdgeCall::Member {
   bool DetectIsolation();
   void PublishAudio(const Source& source, const RepairBuffer::Packet& packet);
   void FlushAudio();
+  // Marks the packets of `unadmitted_audio_` that are at least `min_age` old, and removes them.
+  void DiscardUnadmittedAudio(TimeDelta min_age);
+  void RecordUnadmittedAudio();
   void DetectInterruption(Timestamp arrival_time);
   void UpdateLipSync(SourceKind kind, const ReceivedFrame& received);
 
@@ -176,6 +179,8 @@ class ParticipantSession final : private EdgeCall::Member {
   bool are_sources_hidden_ = false;
   MediaConnection* connection_ = nullptr;
   std::map<int, Source> sources_by_track_;
+  std::vector<ReceivedFrame> unadmitted_audio_;
+  std::optional<TimeDelta> unadmitted_packet_age_;  // While one of them passes its `AudioIngress`.
   FrameRateLimiter frame_limiter_;
   LipSyncEstimator lip_sync_;
   // When a frame was last handled, and when that last followed a pause.

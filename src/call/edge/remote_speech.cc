@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "call/protocol/controller_link.h"
+#include "recording/model/recording_id.h"
 
 namespace ronde {
 namespace {
@@ -15,6 +16,8 @@ constexpr TimeDelta kMaxPacketAge = kMaxAudioLateness - 1s;
 constexpr TimeDelta kStreamTimeout = kRemoteLeaseDuration + kIdleBatchInterval;
 // A ledger that is not committed this long after its first packet waits for a fault to end.
 constexpr TimeDelta kCommitAllowance = 1500ms;
+// The transit time of a batch follows a slow clock, or a longer route, at 1% of real time.
+constexpr int kMaxDriftDivisor = 100;
 // Outlasts each repetition of a packet.
 constexpr TimeDelta kClosedStreamLifetime = 30s;
 
@@ -31,29 +34,64 @@ SpeechForwarder::~SpeechForwarder() { FinishStream(); }
 void SpeechForwarder::SetRecording(const std::optional<std::string>& recording_id) {
   const bool is_remote =
       recording_id && context_.membership.IsRemote(FindCallController(context_.membership, call_id_).id);
-  local_sink_->SetRecording(is_remote ? std::nullopt : recording_id);
   const std::optional<std::string> remote_id = is_remote ? recording_id : std::nullopt;
-  const bool had_state = std::exchange(has_state_, true);
-  if (had_state && remote_id == recording_id_) return;
-  if (had_state || !is_remote) FinishStream();
-  recording_id_ = remote_id;
-  home_cell_ = context_.remote_cells->FindHome(call_id_).value_or(home_cell_);
-  stream_id_ = context_.scheduler.GenerateRandom();
-  if (!queue_.empty()) timer_.StartPeriodic(kBatchInterval);
+  is_recorded_ = recording_id.has_value();
+  if (remote_id != recording_id_) {
+    FinishStream();
+    recording_id_ = remote_id;
+    home_cell_ = context_.remote_cells->FindHome(call_id_).value_or(home_cell_);
+    stream_id_ = context_.scheduler.GenerateRandom();
+  }
+  // Both hold the speech until it is known which of them saves it.
+  local_sink_->SetRecording(is_remote ? std::nullopt : recording_id);
+  if (!is_recorded_) return held_speech_.MarkUnrecorded();
+  const HeldSpeech speech = std::exchange(held_speech_, {});
+  if (is_remote) QueueHeldSpeech(speech);
+}
+
+// Only the home's clock can tell which part of `speech` follows the recording's start.
+void SpeechForwarder::QueueHeldSpeech(const HeldSpeech& speech) {
+  const Timestamp now = context_.scheduler.GetNow();
+  if (const auto& interval = speech.GetDiscardedInterval())
+    QueuePacket({.packet = std::make_shared<Frame>(),
+                 .is_dropped = true,
+                 .drop_duration = interval->end_time - interval->start_time,
+                 .is_unrecorded = true},
+                now - interval->end_time);
+  for (const HeldSpeech::Packet& packet : speech.GetPackets()) {
+    QueuePacket({.identity = packet.identity,
+                 .packet = packet.frame,
+                 .is_selected = packet.is_selected,
+                 .is_unrecorded = speech.IsUnrecorded()},
+                now - packet.arrival_time);
+  }
 }
 
 void SpeechForwarder::WritePacket(const std::string& identity, const FramePointer& packet, bool is_selected,
                                   TimeDelta queue_delay) {
+  if (recording_id_) return QueuePacket({identity, packet, is_selected}, queue_delay);
   local_sink_->WritePacket(identity, packet, is_selected, queue_delay);
-  if (recording_id_ || !has_state_) QueuePacket({identity, packet, is_selected});
+  if (!is_recorded_)
+    held_speech_.AddPacket({identity, packet, is_selected, context_.scheduler.GetNow() - queue_delay});
 }
 
 void SpeechForwarder::MarkDroppedPacket(const Frame& packet) {
-  local_sink_->MarkDroppedPacket(packet);
-  if (!recording_id_) return;
+  if (!is_recorded_) return MarkDroppedInterval({}, {});
+  if (!recording_id_) return local_sink_->MarkDroppedPacket(packet);
   const auto header = std::make_shared<Frame>(packet);
   header->payload.clear();
-  QueuePacket({.packet = header, .is_dropped = true});
+  QueuePacket({.packet = header, .is_dropped = true}, {});
+}
+
+void SpeechForwarder::MarkDroppedInterval(TimeDelta start_age, TimeDelta end_age) {
+  if (recording_id_) {
+    return QueuePacket(
+        {.packet = std::make_shared<Frame>(), .is_dropped = true, .drop_duration = start_age - end_age},
+        end_age);
+  }
+  local_sink_->MarkDroppedInterval(start_age, end_age);
+  const Timestamp now = context_.scheduler.GetNow();
+  if (!is_recorded_) held_speech_.AddDiscardedInterval(now - start_age, now - end_age);
 }
 
 std::optional<TrackStatus> SpeechForwarder::GetTrackStatus() const {
@@ -65,26 +103,31 @@ void SpeechForwarder::ObserveTrackStatus(std::function<void()> callback) {
   local_sink_->ObserveTrackStatus(std::move(callback));
 }
 
-void SpeechForwarder::QueuePacket(ForwardedPacket packet) {
-  queue_.push_back({std::move(packet), context_.scheduler.GetNow()});
+void SpeechForwarder::QueuePacket(ForwardedPacket packet, TimeDelta age) {
+  const Timestamp now = context_.scheduler.GetNow();
+  queue_.push_back({std::move(packet), now - age, now});
   DiscardOldPackets();
-  if (recording_id_ && !timer_.IsRunning()) timer_.StartPeriodic(kBatchInterval);
+  if (!timer_.IsRunning()) timer_.StartPeriodic(kBatchInterval);
 }
 
 void SpeechForwarder::DiscardOldPackets() {
-  while (!queue_.empty() && queue_.front().arrival_time < context_.scheduler.GetNow() - kMaxPacketAge)
+  while (!queue_.empty() && queue_.front().queue_time < context_.scheduler.GetNow() - kMaxPacketAge)
     DiscardFirstPacket();
 }
 
 void SpeechForwarder::DiscardFirstPacket() {
-  const Timestamp time = queue_.front().arrival_time;
-  const bool is_selected = queue_.front().content.is_selected;
+  const auto [content, time, queue_time] = std::move(queue_.front());
   const bool is_received = first_index_++ < received_end_index_;
   queue_.pop_front();
-  if (!is_selected || time < marked_end_time_) return;
+  if (!(content.is_dropped || IsAudible(*content.packet, content.is_selected)) || time < marked_end_time_)
+    return;
   is_loss_received_ = is_received && (is_loss_received_ || !loss_);
-  if (!loss_) loss_ = {.start_time = time};
-  loss_->end_time = time;
+  if (!loss_) {
+    loss_ = {.start_time = time, .end_time = time};
+    loss_queue_time_ = queue_time;
+  }
+  loss_->start_time = std::min(loss_->start_time, time - content.drop_duration);
+  loss_->end_time = std::max(loss_->end_time, time);
 }
 
 void SpeechForwarder::ReportLoss() {
@@ -97,7 +140,7 @@ void SpeechForwarder::HandleTick() {
   const Timestamp now = context_.scheduler.GetNow();
   DiscardOldPackets();
   if (!status_ && !queue_.empty()) {
-    status_ = {*recording_id_, context_.scheduler.GetWallTime() - (now - queue_.front().arrival_time)};
+    status_ = {*recording_id_, context_.scheduler.GetWallTime() - (now - queue_.front().queue_time)};
     on_status_changed_();
   }
   const NodeIdentity controller = FindCallController(context_.membership, call_id_);
@@ -123,6 +166,7 @@ SpeechBatch SpeechForwarder::CreateBatch() {
     batch.packets.emplace_back(queue_[offset].content).queue_delay =
         context_.scheduler.GetNow() - queue_[offset].arrival_time;
   }
+  batch.send_time = context_.scheduler.GetNow();
   next_send_index_ = first_index_ + queue_.size();
   return batch;
 }
@@ -168,7 +212,7 @@ void SpeechForwarder::FinishStream() {
     if (loss_) loss_ = {home_cell_, *recording_id_, loss_->start_time, loss_->end_time};
     LostSpeechReporter& reporter = *context_.lost_speech_reporter;
     const bool is_commit_timed_out =
-        loss_ && loss_->start_time < context_.scheduler.GetNow() - kCommitAllowance;
+        loss_ && loss_queue_time_ < context_.scheduler.GetNow() - kCommitAllowance;
     context_.messenger.Call(
         receiver_->id, batch, kControlChannelLifetime,
         reporter.GetGuard().Bind([&reporter, loss = std::exchange(loss_, std::nullopt),
@@ -196,12 +240,12 @@ RemoteSpeechReceiver::RemoteSpeechReceiver(const EdgeContext& context)
 Result<SpeechLedgerState> RemoteSpeechReceiver::HandleBatch(const SpeechBatch& batch) {
   const auto [entry, is_new] = streams_.try_emplace(batch.stream_id);
   Stream& stream = entry->second;
+  const TimeDelta transport_delay = MeasureTransportDelay(stream, batch);
   stream.receive_time = context_.scheduler.GetNow();
   if (!timer_.IsRunning()) timer_.StartPeriodic(kIdleBatchInterval / 2);
   if (is_new) stream.next_index = batch.first_retained_index;
   // A timeout has marked the loss of a closed stream.
-  const bool has_loss = stream.sink && stream.next_index < batch.first_retained_index;
-  if (has_loss && stream.last_packet) stream.sink->MarkDroppedPacket(*stream.last_packet);
+  if (stream.sink && stream.next_index < batch.first_retained_index) MarkLoss(stream);
   stream.next_index = std::max(stream.next_index, batch.first_retained_index);
   if (batch.first_index > stream.next_index) {
     return Error{ErrorCode::kUnavailable, fmt::format("first_index={} of the batch is above next_index={}",
@@ -209,14 +253,7 @@ Result<SpeechLedgerState> RemoteSpeechReceiver::HandleBatch(const SpeechBatch& b
   }
   for (; stream.next_index < batch.first_index + batch.packets.size(); ++stream.next_index) {
     const ForwardedPacket& packet = batch.packets[stream.next_index - batch.first_index];
-    if (!stream.sink) {
-      stream.sink = context_.create_speech_sink();
-      stream.sink->SetRecording(batch.recording_id);
-    }
-    packet.is_dropped
-        ? stream.sink->MarkDroppedPacket(*packet.packet)
-        : stream.sink->WritePacket(packet.identity, packet.packet, packet.is_selected, packet.queue_delay);
-    if (!packet.is_dropped) stream.last_packet = packet.packet;
+    WritePacket(stream, batch, packet, packet.queue_delay + transport_delay);
   }
   if (!stream.sink) return SpeechLedgerState::kNone;
   const std::optional<TrackStatus> status = stream.sink->GetTrackStatus();
@@ -224,12 +261,47 @@ Result<SpeechLedgerState> RemoteSpeechReceiver::HandleBatch(const SpeechBatch& b
   return status && status->is_committed ? SpeechLedgerState::kCommitted : SpeechLedgerState::kUncommitted;
 }
 
+TimeDelta RemoteSpeechReceiver::MeasureTransportDelay(Stream& stream, const SpeechBatch& batch) const {
+  if (!batch.send_time) return {};
+  const Timestamp now = context_.scheduler.GetNow();
+  const TimeDelta transit_time = now - *batch.send_time;
+  stream.transit_time =
+      stream.transit_time
+          ? std::min(transit_time, *stream.transit_time + (now - stream.receive_time) / kMaxDriftDivisor)
+          : transit_time;
+  return transit_time - *stream.transit_time;
+}
+
+void RemoteSpeechReceiver::WritePacket(Stream& stream, const SpeechBatch& batch,
+                                       const ForwardedPacket& packet, TimeDelta age) {
+  const TimeDelta recording_age = context_.scheduler.GetWallTime() - GetCreationTime(batch.recording_id);
+  if (!stream.sink) {
+    stream.sink = context_.create_speech_sink();
+    stream.sink->SetRecording(batch.recording_id);
+  }
+  if (packet.is_dropped ||
+      (packet.is_unrecorded && (age > recording_age || recording_age > kMaxStartNoticeDelay))) {
+    // The sink ignores the time before the recording's start.
+    stream.sink->MarkDroppedInterval(age + packet.drop_duration, age);
+    // The packet may have been due before its arrival.
+    if (!packet.is_unrecorded) stream.sink->MarkDroppedPacket(*packet.packet);
+    return;
+  }
+  stream.sink->WritePacket(packet.identity, packet.packet, packet.is_selected, age);
+  stream.last_packet = packet.packet;
+}
+
+void RemoteSpeechReceiver::MarkLoss(Stream& stream) const {
+  stream.last_packet ? stream.sink->MarkDroppedPacket(*stream.last_packet)
+                     : stream.sink->MarkDroppedInterval(kStreamTimeout, {});
+}
+
 void RemoteSpeechReceiver::CloseSilentStreams() {
   const Timestamp now = context_.scheduler.GetNow();
   for (auto& [stream_id, stream] : streams_) {
     if (!stream.sink || now - stream.receive_time < kStreamTimeout) continue;
     context_.counters.Increment("edge_remote_speech_timeouts");
-    if (stream.last_packet) stream.sink->MarkDroppedPacket(*stream.last_packet);
+    MarkLoss(stream);
     stream.sink.reset();
   }
   std::erase_if(streams_,

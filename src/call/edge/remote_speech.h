@@ -8,6 +8,7 @@
 #include "base/io/timer.h"
 #include "call/edge/edge_context.h"
 #include "call/edge/lost_speech_reporter.h"
+#include "media/model/held_speech.h"
 
 namespace ronde {
 
@@ -15,10 +16,12 @@ struct ForwardedPacket {
   std::string identity;
   FramePointer packet;
   bool is_selected = false;
-  bool is_dropped = false;  // See `SpeechSink::MarkDroppedPacket`.
-  TimeDelta queue_delay{};  // From its arrival at the edge until the batch was sent.
+  bool is_dropped = false;     // See `SpeechSink::MarkDroppedPacket`.
+  TimeDelta queue_delay{};     // From its arrival at the edge until the batch was sent.
+  TimeDelta drop_duration{};   // If `is_dropped`: since the first of the packets that this one stands for.
+  bool is_unrecorded = false;  // It has arrived while the edge's call state had no recording.
 
-  RONDE_SERIALIZE(identity, packet, is_selected, is_dropped, queue_delay)
+  RONDE_SERIALIZE(identity, packet, is_selected, is_dropped, queue_delay, drop_duration, is_unrecorded)
 };
 
 // Of the receiver's track ledger for a stream.
@@ -40,9 +43,10 @@ struct SpeechBatch {
   uint64_t first_retained_index = 0;
   uint64_t first_index = 0;
   std::vector<ForwardedPacket> packets;
-  bool is_last = false;  // For this receiver.
+  bool is_last = false;                // For this receiver.
+  std::optional<Timestamp> send_time;  // On the sender's monotonic clock.
 
-  RONDE_SERIALIZE(stream_id, recording_id, first_retained_index, first_index, packets, is_last)
+  RONDE_SERIALIZE(stream_id, recording_id, first_retained_index, first_index, packets, is_last, send_time)
 };
 
 // The sink of one call on a node of a deployment. It writes a local track ledger if this cell is the call's
@@ -57,6 +61,7 @@ class SpeechForwarder : public SpeechSink {
   void WritePacket(const std::string& identity, const FramePointer& packet, bool is_selected,
                    TimeDelta queue_delay) override;
   void MarkDroppedPacket(const Frame& packet) override;
+  void MarkDroppedInterval(TimeDelta start_age, TimeDelta end_age) override;
   std::optional<TrackStatus> GetTrackStatus() const override;
   void ObserveTrackStatus(std::function<void()> callback) override;
 
@@ -64,9 +69,12 @@ class SpeechForwarder : public SpeechSink {
   struct QueuedPacket {
     ForwardedPacket content;
     Timestamp arrival_time;
+    // Later than `arrival_time` if it has preceded the recording's notice.
+    Timestamp queue_time;
   };
 
-  void QueuePacket(ForwardedPacket packet);
+  void QueueHeldSpeech(const HeldSpeech& speech);
+  void QueuePacket(ForwardedPacket packet, TimeDelta age);
   void DiscardOldPackets();
   // Adds the first packet of `queue_` to `loss_`, unless a ledger marks it.
   void DiscardFirstPacket();
@@ -80,7 +88,8 @@ class SpeechForwarder : public SpeechSink {
   const EdgeContext& context_;
   const CallId call_id_;
   const std::unique_ptr<SpeechSink> local_sink_;
-  bool has_state_ = false;
+  bool is_recorded_ = false;
+  HeldSpeech held_speech_;                   // Until then.
   std::optional<std::string> recording_id_;  // Set only if the home is another cell.
   uint64_t stream_id_ = 0;
   std::optional<TrackStatus> status_;  // Of the stream, from its first batch on.
@@ -95,6 +104,7 @@ class SpeechForwarder : public SpeechSink {
   Timestamp marked_end_time_;
   CellId home_cell_{};
   std::optional<LostSpeechReporter::Loss> loss_;
+  Timestamp loss_queue_time_;  // Of its first packet.
   // `receiver_` has all packets of `loss_`, and saves them if its ledger is committed.
   bool is_loss_received_ = false;
   size_t pending_batch_count_ = 0;
@@ -115,8 +125,15 @@ class RemoteSpeechReceiver {
     uint64_t next_index = 0;
     FramePointer last_packet;
     Timestamp receive_time;
+    // Of a batch that has not waited in the transport. It includes the offset between the two clocks.
+    std::optional<TimeDelta> transit_time;
   };
 
+  // Returns the time for which `batch` has waited in the transport.
+  TimeDelta MeasureTransportDelay(Stream& stream, const SpeechBatch& batch) const;
+  void WritePacket(Stream& stream, const SpeechBatch& batch, const ForwardedPacket& packet, TimeDelta age);
+  // Marks the time after the last packet of `stream`.
+  void MarkLoss(Stream& stream) const;
   Result<SpeechLedgerState> HandleBatch(const SpeechBatch& batch);
   void CloseSilentStreams();
 

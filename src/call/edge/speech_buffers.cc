@@ -60,6 +60,10 @@ Registration SpeechBuffers::OpenBuffer(const CallId& call_id) {
   });
 }
 
+void SpeechBuffers::SetFeedStartTime(const CallId& call_id, WallTime start_time) {
+  buffers_.at(call_id).feed_start_time = start_time;
+}
+
 void SpeechBuffers::AddPacket(const CallId& call_id, const Participant& speaker, const Frame& packet,
                               bool is_selected) {
   Buffer& buffer = buffers_.at(call_id);
@@ -93,6 +97,7 @@ bool SpeechBuffers::IsFlushed() const {
 }
 
 void SpeechBuffers::AppendEntry(Buffer& buffer, Entry entry) {
+  entry.feed_start_time = buffer.feed_start_time;
   buffer.size += entry.GetSize();
   buffer.entries.push_back(std::move(entry));
   AnswerReads(buffer);
@@ -117,8 +122,9 @@ void SpeechBuffers::HandleRead(const ReadSpeechRequest& request,
   Buffer& buffer = GetBuffer(request.call_id);
   const Timestamp now = buffer.read_time = scheduler_.GetNow();
   const SpeechCursor& cursor = request.cursor;
-  buffer.waiting_reads.push_back({cursor.edge_time.value_or(now + (cursor.time - scheduler_.GetWallTime())),
-                                  now + kMaxSpeechReadWait - kMaintenanceInterval, std::move(responder)});
+  const WallTime home_time = scheduler_.GetWallTime() + request.clock_offset;
+  buffer.waiting_reads.push_back({cursor.edge_time.value_or(now + (cursor.time - home_time)), now,
+                                  request.clock_offset, std::move(responder)});
   AnswerReads(buffer);
 }
 
@@ -126,33 +132,43 @@ void SpeechBuffers::AnswerReads(Buffer& buffer) {
   DiscardOldEntries(buffer);
   const Timestamp last_time = buffer.entries.empty() ? buffer.discarded_time : buffer.entries.back().time;
   std::erase_if(buffer.waiting_reads, [&](const Read& read) {
-    if (last_time <= read.cursor_time && scheduler_.GetNow() < read.deadline) return false;
-    read.responder(CreatePage(buffer, read.cursor_time));
+    const Timestamp deadline = read.arrival_time + kMaxSpeechReadWait - kMaintenanceInterval;
+    if (last_time <= read.cursor_time && scheduler_.GetNow() < deadline) return false;
+    SpeechPage page = CreatePage(buffer, read.cursor_time, read.clock_offset);
+    page.edge_times = {ConvertToWallTime(read.arrival_time), scheduler_.GetWallTime()};
+    read.responder(std::move(page));
     return true;
   });
 }
 
-SpeechPage SpeechBuffers::CreatePage(const Buffer& buffer, Timestamp cursor_time) {
+SpeechPage SpeechBuffers::CreatePage(const Buffer& buffer, Timestamp cursor_time, TimeDelta clock_offset) {
+  const auto convert_time = [&](Timestamp time) { return ConvertToWallTime(time) + clock_offset; };
   SpeechPage page{.is_buffer_empty = buffer.entries.empty()};
   auto entry = std::ranges::upper_bound(buffer.entries, cursor_time, {}, &Entry::time);
   if (cursor_time < buffer.discarded_time) {
-    const WallTime start_time = ConvertToWallTime(cursor_time);
+    const WallTime start_time = convert_time(cursor_time);
     cursor_time = std::min(buffer.discarded_time + kExpirySkip, TakeTime());
-    page.gap = {FeedGapReason::kExpired, start_time, ConvertToWallTime(cursor_time)};
-  } else if (entry != buffer.entries.end() && std::holds_alternative<FeedGap>(entry->content)) {
-    page.gap = std::get<FeedGap>(entry->content);
-    cursor_time = entry->time;
+    page.gap = {FeedGapReason::kExpired, start_time, convert_time(cursor_time)};
   }
   for (; !page.gap && entry != buffer.entries.end() && page.packets.size() < kMaxPagePacketCount; ++entry) {
-    const FeedPacket* packet = std::get_if<FeedPacket>(&entry->content);
-    if (packet == nullptr) break;
-    page.packets.push_back(*packet);
-    page.speakers.try_emplace(packet->participant_id, buffer.speakers.at(packet->participant_id).names);
+    if (const FeedGap* gap = std::get_if<FeedGap>(&entry->content)) {
+      if (!page.packets.empty()) break;
+      if (gap->end_time + clock_offset >= entry->feed_start_time) {
+        page.gap = {gap->reason, std::max(gap->start_time + clock_offset, entry->feed_start_time),
+                    gap->end_time + clock_offset};
+      }
+    } else if (convert_time(entry->time) >= entry->feed_start_time) {
+      const auto& packet = std::get<FeedPacket>(entry->content);
+      page.packets.push_back(packet);
+      page.speakers.try_emplace(packet.participant_id, buffer.speakers.at(packet.participant_id).names);
+    }
     cursor_time = entry->time;
   }
   page.has_more = page.gap || entry != buffer.entries.end();
   if (!page.has_more) cursor_time = std::max(cursor_time, TakeTime());
-  page.cursor = {ConvertToWallTime(cursor_time), cursor_time, !page.has_more && buffer.writer_count == 0};
+  page.cursor = {convert_time(cursor_time), cursor_time, !page.has_more && buffer.writer_count == 0};
+  // A first cursor that is still in the future follows a better estimate of `clock_offset`.
+  if (cursor_time > last_time_) page.cursor.edge_time.reset();
   return page;
 }
 
@@ -177,25 +193,23 @@ void SpeechTap::SetFeed(const std::optional<AudioFeedState>& feed) {
     return;
   }
   if (!std::exchange(start_time_, feed->start_time)) buffer_registration_ = buffers_->OpenBuffer(call_id_);
+  buffers_->SetFeedStartTime(call_id_, feed->start_time);
   if (!skipped_times_) return;
   const auto [first_time, last_time] = *std::exchange(skipped_times_, std::nullopt);
   const auto convert_time = [this](Timestamp time) {
     return scheduler_.GetWallTime() + (time - scheduler_.GetNow());
   };
-  // This edge has learnt of the feed after its start.
-  if (convert_time(last_time) >= feed->start_time) {
-    buffers_->AddGap(call_id_,
-                     {FeedGapReason::kNotCaptured, std::max(feed->start_time, convert_time(first_time)),
-                      convert_time(last_time)});
-  }
+  // This edge may have learnt of the feed after its start.
+  buffers_->AddGap(call_id_,
+                   {FeedGapReason::kNotCaptured, convert_time(first_time), convert_time(last_time)});
 }
 
 bool SpeechTap::AdmitPacket() {
-  if (start_time_ && scheduler_.GetWallTime() >= *start_time_) return true;
+  if (start_time_) return true;
   const Timestamp now = scheduler_.GetNow();
   skipped_times_ = {skipped_times_ ? skipped_times_->first : now, now};
   // The call's state may never arrive.
-  if (!start_time_ && buffers_ != nullptr && buffers_->HasReader(call_id_)) AddDropGap();
+  if (buffers_ != nullptr && buffers_->HasReader(call_id_)) AddDropGap();
   return false;
 }
 
@@ -209,8 +223,11 @@ void SpeechTap::MarkDroppedPacket() {
 
 void SpeechTap::AddDropGap() {
   if (scheduler_.GetNow() < gap_end_time_) return;
-  gap_end_time_ = scheduler_.GetNow() + kDropGapDuration;
   const WallTime now = scheduler_.GetWallTime();
+  // The first reader's cursor skips a gap that was added before the feed's start.
+  const TimeDelta duration =
+      start_time_ > now ? std::min(*start_time_ - now, kDropGapDuration) : kDropGapDuration;
+  gap_end_time_ = scheduler_.GetNow() + duration;
   buffers_->AddGap(call_id_, {FeedGapReason::kNotCaptured, now, now + kDropGapDuration});
 }
 

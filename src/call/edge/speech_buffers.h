@@ -17,6 +17,8 @@ class SpeechBuffers {
 
   // While the result exists, readers count the call as having participants here. `AddPacket` needs that.
   Registration OpenBuffer(const CallId& call_id);
+  // Readers get no later entry that precedes `start_time`, which is on the clock of the call's home.
+  void SetFeedStartTime(const CallId& call_id, WallTime start_time);
   // Keeps a packet that is not `is_selected` only as part of speech, as a recording does.
   void AddPacket(const CallId& call_id, const Participant& speaker, const Frame& packet, bool is_selected);
   void AddGap(const CallId& call_id, const FeedGap& gap);
@@ -29,6 +31,7 @@ class SpeechBuffers {
   struct Entry {
     Timestamp time;  // Unique.
     std::variant<FeedPacket, FeedGap> content;
+    WallTime feed_start_time;
 
     size_t GetSize() const;
   };
@@ -39,7 +42,8 @@ class SpeechBuffers {
   };
   struct Read {
     Timestamp cursor_time;
-    Timestamp deadline;
+    Timestamp arrival_time;
+    TimeDelta clock_offset;  // From this node's wall clock to that of the call's home.
     Messenger::ResponseCallback<ReadSpeechRequest> responder;
   };
   struct Buffer {
@@ -48,6 +52,7 @@ class SpeechBuffers {
     std::map<ParticipantId, Speaker> speakers;
     Timestamp discarded_time;  // No later entry was discarded.
     Timestamp read_time = Timestamp::min();
+    WallTime feed_start_time;
     int writer_count = 0;
     std::vector<Read> waiting_reads;
   };
@@ -61,7 +66,7 @@ class SpeechBuffers {
   void HandleRead(const ReadSpeechRequest& request, Messenger::ResponseCallback<ReadSpeechRequest> responder);
   // Answers the reads that have something to get, or have waited long enough.
   void AnswerReads(Buffer& buffer);
-  SpeechPage CreatePage(const Buffer& buffer, Timestamp cursor_time);
+  SpeechPage CreatePage(const Buffer& buffer, Timestamp cursor_time, TimeDelta clock_offset);
   void RunMaintenance();
 
   Scheduler& scheduler_;
@@ -87,7 +92,7 @@ class SpeechTap {
   void MarkDroppedPacket();
 
  private:
-  // Returns false, and remembers the time, for a packet that precedes the feed.
+  // Returns false, and remembers the time, for a packet that precedes the notice of the feed.
   bool AdmitPacket();
   void AddDropGap();
 
@@ -96,7 +101,7 @@ class SpeechTap {
   const CallId call_id_;
   std::optional<WallTime> start_time_;  // Set while the call has a feed.
   Registration buffer_registration_;
-  // Of the first and the last packet that preceded the feed.
+  // Of the first and the last packet that preceded that notice.
   std::optional<std::pair<Timestamp, Timestamp>> skipped_times_;
   Timestamp gap_end_time_ = Timestamp::min();
 };

@@ -80,8 +80,10 @@ struct SpeechPage {
   std::map<ParticipantId, FeedSpeaker> speakers;  // Of `packets`.
   bool has_more = false;
   bool is_buffer_empty = false;
+  // On the edge's own wall clock: when the request arrived, and when it was answered.
+  std::optional<std::pair<WallTime, WallTime>> edge_times;
 
-  RONDE_SERIALIZE(cursor, gap, packets, speakers, has_more, is_buffer_empty)
+  RONDE_SERIALIZE(cursor, gap, packets, speakers, has_more, is_buffer_empty, edge_times)
 };
 
 // Fails with kStaleEpoch at another incarnation than `edge_node`. The bulk channel keeps a reader that
@@ -93,8 +95,10 @@ struct ReadSpeechRequest {
   CallId call_id;
   NodeIdentity edge_node;
   SpeechCursor cursor;
+  // From the edge's wall clock to the home's, on which the times of `cursor` and of the response are.
+  TimeDelta clock_offset{};
 
-  RONDE_SERIALIZE(call_id, edge_node, cursor)
+  RONDE_SERIALIZE(call_id, edge_node, cursor, clock_offset)
 };
 
 }  // namespace ronde

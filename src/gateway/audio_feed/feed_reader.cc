@@ -22,6 +22,8 @@ constexpr TimeDelta kListingMargin = 5s;
 constexpr TimeDelta kControllerTimeout = 8s;
 // The participants of a call without a controller are not known.
 constexpr TimeDelta kMaxStatusAge = 2s;
+// Keeps the jitter of responses from causing new estimates, each of which repeats a read.
+constexpr TimeDelta kMaxClockOffsetExcess = 50ms;
 
 static_assert(kControllerTimeout < kAudioFeedRetention);
 
@@ -140,7 +142,8 @@ bool FeedReader::UpdateEdge(NodeIdentity node, std::optional<SpeechCursor>& curs
   }
   edge.is_busy = true;
   edge.next_read_time = now + std::max(kReadInterval, kReadIntervalPerEdge * std::ssize(position_->cursors));
-  context_.messenger.Call(node.id, ReadSpeechRequest{call_id_, node, *cursor},
+  edge.request_time = now;
+  context_.messenger.Call(node.id, ReadSpeechRequest{call_id_, node, *cursor, edge.clock_offset},
                           kReadTimeout + 2 * context_.membership.GetRoundTrip(node.id),
                           guard_.Bind(std::bind_front(&FeedReader::HandlePage, this, node)));
   return true;
@@ -158,13 +161,26 @@ void FeedReader::CloseFailedEdge(NodeIdentity node, std::optional<SpeechCursor>&
   SendGap({FeedGapReason::kNodeFailed, last.time, end_time}, node.id);
 }
 
+// The request was sent before it arrived, and answered before now. The upper bound errs towards more speech.
+bool FeedReader::UpdateClockOffset(NodeIdentity node, const SpeechPage& page) {
+  if (!page.edge_times || !context_.membership.IsRemote(node.id)) return true;
+  Edge& edge = edges_.at(node);
+  const WallTime now = context_.scheduler.GetWallTime();
+  const TimeDelta min_offset =
+      now - (context_.scheduler.GetNow() - edge.request_time) - page.edge_times->first;
+  const TimeDelta max_offset = now - page.edge_times->second;
+  if (edge.clock_offset >= min_offset && edge.clock_offset <= max_offset + kMaxClockOffsetExcess) return true;
+  edge.clock_offset = max_offset;
+  return false;
+}
+
 void FeedReader::HandlePage(NodeIdentity node, Result<SpeechPage> page) {
   Edge& edge = edges_.at(node);
   const Timestamp now = context_.scheduler.GetNow();
   edge.first_failure_time = page ? std::nullopt : std::optional(edge.first_failure_time.value_or(now));
   edge.has_restarted = !page && page.GetError().code == ErrorCode::kStaleEpoch;
   // The cursor stays, so a discarded page is read again.
-  if (!page || IsBackedUp()) {
+  if (!page || !UpdateClockOffset(node, *page) || IsBackedUp()) {
     edge.is_busy = false;
     return read_timer_.StartNoLaterThan(edge.next_read_time);
   }
@@ -190,7 +206,14 @@ void FeedReader::SendPage(NodeIdentity node, const SpeechPage& page, std::string
   if (page.has_more) edge.next_read_time = context_.scheduler.GetNow();
   read_timer_.StartNoLaterThan(edge.next_read_time);
   position_->cursors.at(node) = page.cursor;
-  if (page.gap) return SendGap(*page.gap, node.id);
+  if (std::optional<FeedGap> gap = page.gap) {
+    // An estimated offset is too high by the response's transit time.
+    const TimeDelta max_error = context_.membership.GetRoundTrip(node.id) + kMaxClockOffsetExcess;
+    if (edge.clock_offset != 0us)
+      gap->start_time =
+          std::max(gap->start_time - max_error, std::min(gap->start_time, position_->start_time));
+    return SendGap(*gap, node.id);
+  }
   if (!page.packets.empty()) {
     context_.counters.GetCounter("audio_feed_frames") += page.packets.size();
     return web_socket_.SendMessage(FormatFeedAudio(frames, FormatPosition()));

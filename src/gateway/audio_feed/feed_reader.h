@@ -26,6 +26,8 @@ class FeedReader {
     bool is_busy = false;  // A page is being read or formatted.
     bool has_restarted = false;
     Timestamp next_read_time;
+    Timestamp request_time;
+    TimeDelta clock_offset{};                     // See `ReadSpeechRequest`.
     std::optional<Timestamp> first_failure_time;  // Of the reads since the last page.
   };
 
@@ -37,6 +39,8 @@ class FeedReader {
   // Returns false if nothing more can come from `node`.
   bool UpdateEdge(NodeIdentity node, std::optional<SpeechCursor>& cursor);
   void CloseFailedEdge(NodeIdentity node, std::optional<SpeechCursor>& cursor);
+  // Returns false if `page` disproves the clock offset with which it was read.
+  bool UpdateClockOffset(NodeIdentity node, const SpeechPage& page);
   void HandlePage(NodeIdentity node, Result<SpeechPage> page);
   void SendPage(NodeIdentity node, const SpeechPage& page, std::string_view frames);
   void SendGap(const FeedGap& gap, std::optional<NodeId> edge_node);

@@ -20,6 +20,7 @@ RoomHandover::RoomHandover(const RoomContext& context, RoomRecord& record, RoomM
       release_timer_(context.scheduler, [this] { ReleaseRecord(); }),
       timeout_timer_(context.scheduler, [this] { Finish(false); }) {
   timeout_timer_.StartAfter(kHandoverTimeout);
+  media.BeginHandover();
   media.GetConnection().StopSending(guard_.Bind([this] { ReleaseRecord(); }));
 }
 

@@ -28,6 +28,10 @@ class RoomMedia {
   const Forwarding& GetForwarding() const { return *participant_->GetForwarding(); }
   // Call once the record has the admission of the call to which the room was moved.
   void EnterDestination();
+  // See `RoomParticipant::BeginHandover`.
+  void BeginHandover() {
+    if (participant_) participant_->BeginHandover();
+  }
 
   // Applies `record.remote_sdp`. Without one, every supported format is assumed until the room answers.
   Status Initialize();

@@ -165,9 +165,10 @@ void RoomParticipant::HandleEviction(DepartureReason reason) {
 }
 
 void RoomParticipant::HandleFrame(const ReceivedFrame& received) {
-  if (is_evicted_) return;
-  if (const SipStreamKind kind = SipMediaConnection::GetStreamKind(received.track_index);
-      kind != SipStreamKind::kAudio) {
+  const SipStreamKind kind = SipMediaConnection::GetStreamKind(received.track_index);
+  // After a removal, the session discards the audio itself.
+  if (is_evicted_ && !(is_handing_over_ && kind == SipStreamKind::kAudio)) return;
+  if (kind != SipStreamKind::kAudio) {
     VideoStream& stream = GetVideo(kind);
     stream.has_received = true;
     if (kind == SipStreamKind::kSlides) floor_.HandleSlidesPacket();

@@ -65,6 +65,9 @@ class RoomParticipant final : private ParticipantObserver, private MediaConnecti
     is_camera_off_ = is_camera_off;
   }
   bool IsMutedByHost() const { return !session_.CanPublish(SourceKind::kMicrophone); }
+  // The room keeps sending to this node until it has answered its next owner, so its audio continues to pass
+  // after that owner's generation has superseded this one.
+  void BeginHandover() { is_handing_over_ = true; }
   void HandleFrame(const ReceivedFrame& received);
   void HandleKeyframeNeeded(SipStreamKind kind);
   // The request is repeated, under the rate limit, until a keyframe is sent: a room may ask only once.
@@ -124,6 +127,7 @@ class RoomParticipant final : private ParticipantObserver, private MediaConnecti
   bool is_camera_off_ = false;
   bool is_microphone_muted_ = false;  // By a host.
   bool is_evicted_ = false;
+  bool is_handing_over_ = false;
   CompositePosition composite_position_;
   Epoch composite_epoch_{};
   const Registration load_registration_;

@@ -59,6 +59,9 @@ class SpeechSink {
   // The edge has discarded a packet: it is above a rate limit, or the edge cannot tell whether its speaker is
   // muted.
   virtual void MarkDroppedPacket(const Frame& packet) = 0;
+  // The edge has discarded speech that arrived from `start_age` to `end_age` ago. The part within the
+  // recording becomes a speech gap, also if the sink learns of that recording later.
+  virtual void MarkDroppedInterval(TimeDelta start_age, TimeDelta end_age) = 0;
   // Returns nothing before the first packet of a recording.
   virtual std::optional<TrackStatus> GetTrackStatus() const = 0;
   // `callback` runs when the result of `GetTrackStatus` has changed.

@@ -34,8 +34,10 @@ AudioIngress::AudioIngress(const Scheduler& scheduler, Counters& counters, Packe
 bool AudioIngress::AddPacket(const std::shared_ptr<Frame>& packet, bool has_audio_level,
                              int lost_packet_count) {
   if (packet->codec == Codec::kOpus && IsStereoPacket(packet->payload)) opus_channel_count_ = 2;
-  if (lost_packet_count > 0) ReplaceLostPackets(*packet, has_audio_level, lost_packet_count);
   const TimeDelta duration = GetDuration(*packet);
+  packet->position.capture_time = timestamp_scaler_.ScaleTime(packet->position.capture_time, duration,
+                                                              lost_packet_count, scheduler_.GetNow());
+  if (lost_packet_count > 0) ReplaceLostPackets(*packet, has_audio_level, lost_packet_count);
   if (!AdmitAudio(duration)) {
     counters_.Increment("audio_rate_limited_packets");
     return false;

@@ -5,6 +5,7 @@
 #include "base/counters.h"
 #include "base/io/scheduler.h"
 #include "pipeline/audio/audio_codec.h"
+#include "pipeline/audio/timestamp_scaler.h"
 
 namespace ronde {
 
@@ -46,6 +47,7 @@ class AudioIngress {
   // Less than one output packet, starting at `pending_time_`.
   Samples pending_samples_;
   CaptureTime pending_time_;
+  TimestampScaler timestamp_scaler_;
   // Of the latest admitted packet.
   CaptureTime end_time_;
   uint8_t last_audio_level_ = kSilentAudioLevel;

@@ -55,6 +55,34 @@ TEST(AudioIngressTest, TreatsDtxPacketAsSilence) {
   EXPECT_EQ(Microphone(false).SendPacket(Codec::kOpus, 0s, {15 << 3})->audio_level, kSilentAudioLevel);
 }
 
+TEST(AudioIngressTest, ScalesTheTimestampsOfAFastRtpClock) {
+  for (const double speed : {1.0, 1.0884, 2.0, 6.0, 11.25}) {
+    Microphone microphone(true);
+    std::vector<TimeDelta> send_times;
+    const Bytes payload = EncodeTone(Codec::kOpus, 1);
+    TimeDelta time = 1s;
+    for (int index = 0; index < 120; ++index) {
+      // Packets 50 to 69 are those of discontinuous transmission.
+      const TimeDelta interval = index >= 50 && index < 70 ? 400ms : 20ms;
+      microphone.world.RunFor(interval + (index % 2 == 0 ? 3ms : -3ms));
+      send_times.push_back(time += interval);
+      microphone.SendPacket(Codec::kOpus, std::chrono::round<TimeDelta>(time * speed), payload);
+    }
+    for (size_t index = 20; index < send_times.size(); ++index) {
+      const TimeDelta step = microphone.packets.at(index)->position.capture_time -
+                             microphone.packets[index - 1]->position.capture_time;
+      ASSERT_LT(std::chrono::abs(step - (send_times[index] - send_times[index - 1])), 1ms)
+          << "speed=" << speed << " index=" << index;
+    }
+  }
+}
+
+TEST(AudioIngressTest, KeepsThePausesOfDiscontinuousTransmissionThatArriveInABurst) {
+  Microphone microphone(true);
+  for (TimeDelta time = 0s; time < 5s; time += 400ms)
+    EXPECT_EQ(microphone.SendPacket(Codec::kOpus, time, {15 << 3})->position.capture_time, CaptureTime(time));
+}
+
 TEST(AudioIngressTest, ConvertsEachCodecAndPacketDurationToOpus) {
   constexpr int kBytesPerMillisecond = 8;
   for (const Codec codec : {Codec::kPcmu, Codec::kPcma, Codec::kG722}) {

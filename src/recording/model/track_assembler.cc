@@ -20,6 +20,8 @@ constexpr TimeDelta kMaxJitter = 60ms;
 // kMinBurstProgress for kBurstTimeout, which exceeds the longest packet of a sender.
 constexpr TimeDelta kBurstTimeout = 200ms;
 constexpr TimeDelta kMinBurstProgress = 10ms;
+// `AudioIngress` admits twice real time while a burst arrives.
+constexpr TimeDelta kMaxBurstLead = kMaxAudioLateness + 1s;
 constexpr TimeDelta kInconclusiveStallTimeout = 2s;
 // The transit time follows a sender's clock that is off by up to 2%.
 constexpr int kMaxDriftDivisor = 50;
@@ -65,11 +67,17 @@ void TrackAssembler::AddPacket(const std::string& identity, const FramePointer& 
 }
 
 void TrackAssembler::MarkDroppedPacket(const Frame& packet, CaptureTime arrival_time) {
-  drop_time_ = std::max(drop_time_, arrival_time);
   const auto speaker = speakers_.find({packet.participant_id, packet.position.generation});
-  if (speaker != speakers_.end() && speaker->second.transit_time)
-    drop_start_time_ =
-        std::min(drop_start_time_, packet.position.capture_time + *speaker->second.transit_time);
+  const bool has_due_time = speaker != speakers_.end() && speaker->second.transit_time;
+  MarkDroppedInterval(
+      has_due_time ? std::min(arrival_time, packet.position.capture_time + *speaker->second.transit_time)
+                   : arrival_time,
+      arrival_time);
+}
+
+void TrackAssembler::MarkDroppedInterval(CaptureTime start_time, CaptureTime end_time) {
+  drop_start_time_ = std::min(drop_start_time_, start_time);
+  drop_time_ = std::max(drop_time_, end_time);
 }
 
 void TrackAssembler::ShiftTimeline(TimeDelta shift) {
@@ -118,7 +126,8 @@ void TrackAssembler::PlaceArrivals(Speaker& speaker, CaptureTime min_time, Captu
     if (!UpdateTransitTime(speaker, *reference, now, is_last)) return;
     const Arrival& arrival = speaker.arrivals.front();
     const std::optional<CaptureTime> time = PlacePacket(speaker, *arrival.packet);
-    if (time && *time >= min_time && arrival.should_save) {
+    // `time` is rounded.
+    if (time && *time + kAudioPacketDuration / 2 >= min_time && arrival.should_save) {
       const Frame& packet = *arrival.packet;
       tracks[speaker.identity].push_back(
           {*time, packet.audio_level, packet.payload, HashConnection(packet), packet.position.capture_time});
@@ -148,6 +157,11 @@ bool TrackAssembler::UpdateTransitTime(Speaker& speaker, const Arrival& least_de
       return true;
     }
     if (least_delayed.GetTransitTime() <= max_transit_time + kMaxJitter) return true;
+  }
+  // No stall explains this lead: the speaker sends faster than real time, or its clock has stepped.
+  if (!speaker.transit_time && arrival.GetTransitTime() - least_delayed.GetTransitTime() > kMaxBurstLead) {
+    speaker.transit_time = arrival.GetTransitTime();
+    return true;
   }
   if (!is_last &&
       now < (speaker.transit_time ? arrival.time + kMaxAudioLateness : least_delayed.time + kBurstTimeout))
@@ -192,7 +206,7 @@ std::optional<CaptureTime> TrackAssembler::PlacePacket(Speaker& speaker, const F
     speaker.clock_lead = std::max(0us, speaker.clock_lead - kAudioPacketDuration);
     time += error > 0us ? kAudioPacketDuration : -kAudioPacketDuration;
   }
-  if (time <= *speaker.time) return std::nullopt;
+  if (time <= *speaker.time && !IsSpeechLevel(packet.audio_level)) return std::nullopt;
   return speaker.time = time;
 }
 

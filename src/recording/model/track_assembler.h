@@ -18,6 +18,8 @@ class TrackAssembler {
   void AddPacket(const std::string& identity, const FramePointer& packet, bool is_selected, CaptureTime now);
   // The next segment reports the loss, and starts no later than `packet` would have played.
   void MarkDroppedPacket(const Frame& packet, CaptureTime arrival_time);
+  // Likewise for packets that arrived in this interval.
+  void MarkDroppedInterval(CaptureTime start_time, CaptureTime end_time);
   // Later `now` arguments are greater by `shift`. Each speaker follows in a pause, so no speech is dropped.
   void ShiftTimeline(TimeDelta shift);
   // True if a packet at the speech level is waiting.
@@ -57,7 +59,8 @@ class TrackAssembler {
   // false if later packets must decide the time of the first arrival.
   static bool UpdateTransitTime(Speaker& speaker, const Arrival& least_delayed, CaptureTime now,
                                 bool is_last);
-  // Returns nothing for a packet that is dropped to reduce the speaker's delay.
+  // To reduce the speaker's delay, it returns nothing for a packet of a pause, and its predecessor's time for
+  // one of speech.
   static std::optional<CaptureTime> PlacePacket(Speaker& speaker, const Frame& packet);
   void PlaceArrivals(Speaker& speaker, CaptureTime min_time, CaptureTime now, bool is_last,
                      SpeechTracks& tracks);

@@ -32,6 +32,7 @@ class TrackAssemblerTest : public testing::Test {
     std::vector<int64_t> offsets_ms;
     CaptureTime end_time;
     CaptureTime segment_start_time;
+    size_t overlap_count = 0;
     for (TimeDelta now = 0s; now < stop_time;) {
       now = std::min<TimeDelta>(now + 490ms, stop_time);
       for (; !arrivals.empty() && arrivals.begin()->first <= now; arrivals.erase(arrivals.begin()))
@@ -41,7 +42,9 @@ class TrackAssemblerTest : public testing::Test {
           assembler.CutSegment(kOrigin + min_time, kOrigin + now, now == stop_time, identities);
       SpeechTracks tracks = *DecodeTrackSegment(segment.data);
       for (const SpeechPacket& packet : tracks["a"]) {
-        EXPECT_GE(packet.time, std::exchange(end_time, packet.time + kAudioPacketDuration));
+        const CaptureTime previous_end_time = std::exchange(end_time, packet.time + kAudioPacketDuration);
+        EXPECT_GE(end_time, previous_end_time);
+        overlap_count += packet.time < previous_end_time ? 1 : 0;
         EXPECT_GE(packet.time, segment.info.start_time);
         EXPECT_LE(end_time, segment.info.end_time);
         early_packet_count += packet.time + kAudioPacketDuration < segment_start_time ? 1 : 0;
@@ -50,6 +53,7 @@ class TrackAssemblerTest : public testing::Test {
       }
       segment_start_time = segment.info.start_time;
     }
+    EXPECT_LE(overlap_count, max_overlap_count);
     EXPECT_GE(offsets_ms.size() + max_dropped_count, send_times.size());
     return offsets_ms;
   }
@@ -59,6 +63,7 @@ class TrackAssemblerTest : public testing::Test {
   uint8_t audio_level = 20;
   TimeDelta sync_delay{};
   TimeDelta min_time{};
+  size_t max_overlap_count = 0;  // Of the packets that have their predecessor's time.
   std::vector<TimeDelta> send_times;
   std::multimap<TimeDelta, FramePointer> arrivals;
   // Those that precede the start time of an earlier segment.
@@ -75,7 +80,14 @@ TEST_F(TrackAssemblerTest, FollowsSenderClockThatDrifts) {
   ScheduleSpeech(1s, 31s, 20'200us);
   ScheduleSpeech(40s, 70s, 19'800us);
   // The fast clock gains 15 packets.
-  EXPECT_THAT(MeasureOffsetsMs(71s, /*max_dropped_count=*/15), Each(Le(45)));
+  max_overlap_count = 15;
+  EXPECT_THAT(MeasureOffsetsMs(71s), Each(Le(45)));
+}
+
+TEST_F(TrackAssemblerTest, KeepsTheSpeechOfASenderThatIsFasterThanRealTime) {
+  ScheduleSpeech(1s, 21s, 12ms);
+  max_overlap_count = 10;
+  EXPECT_LE(MeasureOffsetsMs(22s).front(), 20);
 }
 
 TEST_F(TrackAssemblerTest, IgnoresJitter) {
@@ -133,7 +145,8 @@ TEST_F(TrackAssemblerTest, StopKeepsTheBacklogOfASpeakerWhoWasDelayedFromTheStar
 TEST_F(TrackAssemblerTest, RemovesTheBacklogOfSoundWithoutAPause) {
   for (TimeDelta time = 0s; time < 80s; time += 20ms)
     ScheduleSpeech(time, time + 20ms, 20ms, std::min<TimeDelta>(time + 1s, 10s));
-  EXPECT_LE(MeasureOffsetsMs(80s, /*max_dropped_count=*/50).back(), 40);
+  max_overlap_count = 50;
+  EXPECT_LE(MeasureOffsetsMs(80s).back(), 40);
 }
 
 TEST_F(TrackAssemblerTest, RemovesTheBacklogOfALongDelayInPauses) {

@@ -55,21 +55,23 @@ std::vector<SpeechPacket> MergeLedgers(std::vector<SpeechPacket> packets) {
   return merged;
 }
 
+// A connection's hash is a function of its participant ID, plus its generation.
+bool IsEarlierGeneration(uint32_t connection_hash, uint32_t other_hash) {
+  return other_hash - connection_hash - 1 < kMaxGenerationStep;
+}
+
 // `change` is the first packet of another connection than its predecessor's. Returns the end of the packets
 // with which that connection continues, or `change` if it has ended or does not end.
 PacketIterator FindOverlapEnd(PacketIterator change, PacketIterator end) {
   auto last = change - 1;
   for (auto packet = change; packet != end && packet->time - last->time <= kMaxAudioLateness; ++packet) {
     if (packet->connection_hash != last->connection_hash) continue;
-    if (packet->time - change->time > kMaxAudioLateness) return change;
+    if (packet->time - change->time > kMaxAudioLateness &&
+        !IsEarlierGeneration(last->connection_hash, change->connection_hash))
+      return change;
     last = packet;
   }
   return last + 1;
-}
-
-// A connection's hash is a function of its participant ID, plus its generation.
-bool IsEarlierGeneration(uint32_t connection_hash, uint32_t other_hash) {
-  return other_hash - connection_hash - 1 < kMaxGenerationStep;
 }
 
 // The previous edge can be so much further from the home that its first packets follow the next edge's.

@@ -15,6 +15,17 @@ std::optional<NodeId> FindEdgeNode(const Ledger& ledger) {
   return ledger.writer != NodeIdentity() ? std::optional(ledger.writer.id) : std::nullopt;
 }
 
+// An automatic stop's time is an estimate, possibly from another cell's clock. `entries` can disprove it.
+CaptureTime EstimateLossEndTime(const RecordingRecord& record, std::span<const TrackEntry> entries) {
+  if (record.stop_time <= record.start_time || FindSpeechCutTime(record)) return CaptureTime::max();
+  CaptureTime end_time = ToCaptureTime(record.GetLostSpeechLimit());
+  for (const TrackEntry& entry : entries) {
+    // The end of an unlisted segment can be the present.
+    end_time = std::max(end_time, (entry.fault ? entry.start_time : entry.end_time) + kSpeakerResumeDuration);
+  }
+  return end_time;
+}
+
 }  // namespace
 
 void AppendTrackEntries(const Ledger& ledger, const LedgerListing& listing, WallTime now,
@@ -39,11 +50,17 @@ void AppendTrackEntries(const Ledger& ledger, const LedgerListing& listing, Wall
   }
 }
 
+std::optional<WallTime> FindSpeechCutTime(const RecordingRecord& record) {
+  const bool is_requested =
+      record.stop_reason == StopReason::kRequested || record.stop_reason == StopReason::kCallEnded;
+  // A backward step of the clock can give a stop the time of the start.
+  return is_requested && record.stop_time > record.start_time ? record.stop_time : std::nullopt;
+}
+
 CaptureTime GetSpeechLimit(const RecordingRecord& record, const Ledger& ledger) {
   if (ledger.state == LedgerState::kFinished && ledger.end_time) return *ledger.end_time;
-  // A backward step of the clock can give a stop the time of the start.
-  if (record.stop_time <= record.start_time) return CaptureTime::max();
-  return ToCaptureTime(ledger.HasFailed() ? record.GetLostSpeechLimit() : *record.stop_time);
+  const std::optional<WallTime> cut_time = FindSpeechCutTime(record);
+  return cut_time ? ToCaptureTime(*cut_time) : CaptureTime::max();
 }
 
 std::optional<SpeechGap> FindLostTail(const Ledger& ledger, std::span<const TrackEntry> entries,
@@ -68,9 +85,12 @@ CaptureTime AddTrackLedger(const RecordingRecord& record, uint32_t number, const
                            WallTime now, RecordingTimeline& timeline) {
   const Ledger& ledger = record.ledgers[number];
   const CaptureTime limit = GetSpeechLimit(record, ledger);
+  std::vector<TrackEntry> entries;
+  AppendTrackEntries(ledger, listing, now, entries);
+  const CaptureTime gap_limit = std::min(limit, EstimateLossEndTime(record, entries));
   std::vector<SpeechGap> gaps;
   const auto add_gap = [&](CaptureTime start_time, CaptureTime end_time, GapReason reason) {
-    end_time = std::min(end_time, limit);
+    end_time = std::min(end_time, gap_limit);
     if (!gaps.empty() && gaps.back().reason == reason && start_time <= gaps.back().end_time) {
       gaps.back().start_time = std::min(gaps.back().start_time, start_time);
       gaps.back().end_time = std::max(gaps.back().end_time, end_time);
@@ -78,8 +98,6 @@ CaptureTime AddTrackLedger(const RecordingRecord& record, uint32_t number, const
       gaps.push_back({start_time, end_time, reason, FindEdgeNode(ledger)});
     }
   };
-  std::vector<TrackEntry> entries;
-  AppendTrackEntries(ledger, listing, now, entries);
   uint64_t index = record.GetFirstSegmentIndex(number);
   CaptureTime saved_time = ToCaptureTime(ledger.open_time);
   // A live playlist must not shrink, although a new speaker's first segment can start earlier.

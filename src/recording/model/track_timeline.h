@@ -19,6 +19,9 @@ struct TrackEntry {
 void AppendTrackEntries(const Ledger& ledger, const LedgerListing& listing, WallTime now,
                         std::vector<TrackEntry>& entries);
 
+// Returns the time of a requested stop or of the call's end. No other stop excludes saved speech.
+std::optional<WallTime> FindSpeechCutTime(const RecordingRecord& record);
+
 // Returns the time from which the packets of a track ledger do not belong to the recording.
 CaptureTime GetSpeechLimit(const RecordingRecord& record, const Ledger& ledger);
 

@@ -14,8 +14,8 @@ namespace ronde {
 namespace {
 
 constexpr uint32_t kSampleRate = GetSampleRate(Codec::kOpus);
-// Far above the overlap of two sessions.
-constexpr size_t kMaxQueueLength = 1s / kAudioPacketDuration;
+// Beyond this delay, a microphone's noise is omitted, so that a track without silence catches up too.
+constexpr size_t kMaxNoiseQueueLength = 1s / kAudioPacketDuration;
 
 // The headers have little-endian integers, and a 32-bit size before each list and string.
 Bytes CreateHeader(std::string_view signature, const auto&... fields) {
@@ -46,19 +46,27 @@ void OggOpusWriter::AppendInterval(std::span<const SpeechPacket> packets, Captur
                                    AudioPacketCount duration) {
   auto packet = packets.begin();
   for (CaptureTime time = start_time; time < start_time + duration; time += kAudioPacketDuration) {
-    for (; packet != packets.end() && packet->time <= time; ++packet) {
-      if (queue_.size() < kMaxQueueLength) queue_.push_back(packet->payload);
-    }
-    if (sample_count_ > 0) WritePacket(pending_packet_, /*should_end_page=*/false);
-    if (queue_.empty()) queue_.emplace_back(kOpusSilence.begin(), kOpusSilence.end());
-    pending_packet_ = std::move(queue_.front());
-    queue_.pop_front();
-    sample_count_ += GetPacketSampleCount(kSampleRate);
+    for (; packet != packets.end() && packet->time <= time; ++packet) QueuePacket(*packet);
+    AppendNextPacket();
   }
+  for (; packet != packets.end(); ++packet) QueuePacket(*packet);
+}
+
+void OggOpusWriter::QueuePacket(const SpeechPacket& packet) {
+  if (IsSpeechLevel(packet.audio_level) || queue_.size() < kMaxNoiseQueueLength)
+    queue_.push_back(packet.payload);
+}
+
+void OggOpusWriter::AppendNextPacket() {
+  if (sample_count_ > 0) WritePacket(pending_packet_, /*should_end_page=*/false);
+  if (queue_.empty()) queue_.emplace_back(kOpusSilence.begin(), kOpusSilence.end());
+  pending_packet_ = std::move(queue_.front());
+  queue_.pop_front();
+  sample_count_ += GetPacketSampleCount(kSampleRate);
 }
 
 std::string OggOpusWriter::FinishFile() {
-  if (sample_count_ == 0) AppendInterval({}, {}, AudioPacketCount(1));
+  while (sample_count_ == 0 || !queue_.empty()) AppendNextPacket();
   WritePacket(pending_packet_, /*should_end_page=*/true, /*is_last=*/true);
   return std::move(file_);
 }

@@ -18,11 +18,14 @@ class OggOpusWriter {
   // are in order. One whose time is taken delays the following ones, up to the next silence.
   void AppendInterval(std::span<const SpeechPacket> packets, CaptureTime start_time,
                       AudioPacketCount duration);
+  // Also writes the packets that are still delayed.
   std::string FinishFile();
 
  private:
   struct Stream;
 
+  void QueuePacket(const SpeechPacket& packet);
+  void AppendNextPacket();
   void WritePacket(ByteView payload, bool should_end_page, bool is_last = false);
 
   const std::unique_ptr<Stream> stream_;

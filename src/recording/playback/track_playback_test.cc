@@ -169,6 +169,17 @@ TEST(OggOpusWriterTest, FfmpegDecodesEachPacketAtItsTime) {
         << "time_ms=" << time / 1ms;
 }
 
+TEST(OggOpusWriterTest, KeepsOverlappingSpeechAlsoAtTheEndOfTheFile) {
+  std::vector<SpeechPacket> packets = CreateTone(400, 0s, 4s);
+  std::ranges::copy(CreateTone(700, 1s, 5s), std::back_inserter(packets));
+  OggOpusWriter writer("a");
+  writer.AppendInterval(packets, kOrigin, AudioPacketCount(5s));
+  const Samples samples = DecodeFile(writer.FinishFile());
+  ASSERT_EQ(samples.size(), 8 * 8000);
+  for (TimeDelta time = 60ms; time < 8s; time += 100ms)
+    EXPECT_NEAR(MeasureTone(samples, time < 4s ? 400 : 700, time), 1, 0.2) << "time_ms=" << time / 1ms;
+}
+
 TEST(TrackFileNamesTest, KeepsPlainIdentitiesOnly) {
   const auto names =
       CreateTrackFileNames({"Alice", "bob@example.com", "../etc/passwd", "-rf", "NUL.x", "eve", "Eve"});

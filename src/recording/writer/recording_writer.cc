@@ -4,7 +4,9 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
+#include "recording/model/track_timeline.h"
 #include "recording/repair/recording_repair.h"
 #include "recording/repair/replica_client.h"
 
@@ -115,17 +117,25 @@ void RecordingWriter::MarkDroppedFrames() {
 }
 
 void RecordingWriter::MarkUndecodableSource(CaptureTime time, std::optional<CaptureTime> start_time) {
-  // The last interval that fits the record never ends.
   constexpr size_t kMaxIntervalCount = 32;
-  const bool was_undecodable = !undecodable_intervals_.empty() && !undecodable_intervals_.back().second;
-  if (flush_deadline_ || start_time.has_value() == was_undecodable ||
-      undecodable_intervals_.size() == kMaxIntervalCount)
-    return;
+  auto& intervals = undecodable_intervals_;
+  const bool was_undecodable = !intervals.empty() && !intervals.back().second;
+  if (flush_deadline_ || start_time.has_value() == was_undecodable) return;
   if (start_time) {
-    undecodable_intervals_.emplace_back(*start_time, std::nullopt);
+    intervals.emplace_back(*start_time, std::nullopt);
   } else {
-    undecodable_intervals_.back().second = time;
+    intervals.back().second = time;
   }
+  if (intervals.size() > kMaxIntervalCount) {
+    // Joins the two closest intervals, which marks the least decodable video.
+    const size_t index =
+        std::ranges::min(std::views::iota(size_t{1}, intervals.size()), {},
+                         [&](size_t next) { return intervals[next].first - *intervals[next - 1].second; });
+    intervals[index - 1].second = intervals[index].second;
+    intervals.erase(intervals.begin() + static_cast<ptrdiff_t>(index));
+  }
+  // Bounds the writes to the metadata store. Closing the ledger stores the later changes.
+  if (++undecodable_change_count_ >= 2 * kMaxIntervalCount) return;
   background_tasks_.AddTask(StoreFaults());
 }
 
@@ -489,10 +499,11 @@ std::vector<NodeIdentity> RecordingWriter::SelectWriteSet() {
                                   context_.scheduler.GetNow());
 }
 
-// The edge learns of a stop late. A stop at the time of the start follows a backward step of the clock.
+// The edge learns of a stop late.
 CaptureTime RecordingWriter::GetTrackEndTime(const RecordingRecord& record) const {
-  if (record.stop_time <= record.start_time) return track_end_time_;
-  const TimeDelta delay = finish_time_ - *record.stop_time;
+  const std::optional<WallTime> cut_time = FindSpeechCutTime(record);
+  if (!cut_time) return track_end_time_;
+  const TimeDelta delay = finish_time_ - *cut_time;
   return delay <= max_stop_delay_ ? track_end_time_ : track_end_time_ - delay;
 }
 

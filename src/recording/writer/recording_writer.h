@@ -121,6 +121,7 @@ class RecordingWriter {
   bool is_behind_ = false;
   bool has_dropped_frames_ = false;
   decltype(Ledger::undecodable_intervals) undecodable_intervals_;
+  size_t undecodable_change_count_ = 0;
   std::string last_error_;
 
   Channel<bool> wakeups_;

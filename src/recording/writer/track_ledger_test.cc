@@ -177,6 +177,56 @@ TEST_F(TrackLedgerTest, HasNoSpeechAfterAStopThatTheEdgeLearnsOfLate) {
   }
 }
 
+TEST_F(TrackLedgerTest, KeepsSpeechAfterTheEstimatedTimeOfAnAutomaticStop) {
+  const TestSpeaker failing(cluster, reader, "b", id);
+  world.RunFor(2s);
+  const WallTime stop_time(GetNow().time_since_epoch());
+  world.RunFor(15s);
+  const size_t saved_count = ReadPackets("b").size();
+  const CaptureTime crash_time = GetNow();
+  cluster.GetNode(reader).host.Pause();
+  cluster.RevokeNode(reader);
+  cluster.EditRecord(id,
+                     [&](RecordingRecord& record) { record.SetStopTime(stop_time, StopReason::kCellLost); });
+  const uint32_t packet_count = speaker->packet_count;
+  speaker.reset();
+  world.RunFor(10s);
+  const SpeechTracks tracks = *ReadSpeech(cluster, writer, id);
+  EXPECT_EQ(tracks.at("a").size(), packet_count);
+  EXPECT_GE(tracks.at("b").size(), saved_count);
+  const std::vector<SpeechGap> gaps = cluster.GetTimeline(writer, id).speech_gaps;
+  ASSERT_EQ(gaps.size(), 1);
+  EXPECT_GE(gaps[0].end_time, crash_time);
+}
+
+TEST_F(TrackLedgerTest, MarksOnlyTheSpeechBetweenTheStartAndALateNoticeOfIt) {
+  const TestSpeaker late(cluster, reader, "b", std::nullopt);
+  late.sink->SetRecording(std::nullopt);
+  world.RunFor(5s);
+  const RecordingId other_id = cluster.StartRecording(reader, "other");
+  const CaptureTime start_time = GetNow();
+  world.RunFor(6s);
+  late.sink->SetRecording(other_id);
+  world.RunFor(3s);
+  cluster.StopRecording(reader, other_id);
+  const std::vector<SpeechGap> gaps = cluster.GetTimeline(reader, other_id).speech_gaps;
+  ASSERT_EQ(gaps.size(), 1);
+  EXPECT_TRUE(gaps[0].start_time <= start_time && gaps[0].start_time >= start_time - 100ms);
+  EXPECT_TRUE(gaps[0].end_time >= start_time + 6s && gaps[0].end_time <= start_time + 7s);
+}
+
+TEST_F(TrackLedgerTest, MarksPacketsThatAreDroppedBeforeTheRecordingIsKnown) {
+  world.RunFor(1s);
+  const CaptureTime drop_time = GetNow();
+  const std::unique_ptr<SpeechSink> sink = cluster.GetService(reader).CreateSpeechSink();
+  sink->MarkDroppedPacket({});
+  world.RunFor(3s);
+  sink->SetRecording(id);
+  const std::vector<SpeechGap> gaps = StopAndCheckRecording().speech_gaps;
+  ASSERT_EQ(gaps.size(), 1);
+  EXPECT_EQ(gaps[0].start_time, drop_time);
+}
+
 TEST_F(TrackLedgerTest, HoldsSpeechUntilTheRecordingIsKnownAndOmitsThatBeforeItsStart) {
   const TestSpeaker early(cluster, reader, "b", std::nullopt);
   world.RunFor(2s);

@@ -10,8 +10,6 @@ constexpr TimeDelta kSpeechSegmentInterval = 490ms;
 // Without speech, a segment only shows that nothing was lost so far. A longer interval widens the marker of a
 // crash, and delays a live player.
 constexpr TimeDelta kIdleSegmentInterval = 1900ms;
-// A recording has the speech between its start and the edge's notice of it, if that takes at most this long.
-constexpr TimeDelta kMaxStartNoticeDelay = 2s;
 
 }  // namespace
 
@@ -24,76 +22,71 @@ TrackRecorder::TrackRecorder(Scheduler& scheduler, Counters& counters, WriterFac
 TrackRecorder::~TrackRecorder() { FinishWriter(); }
 
 void TrackRecorder::SetRecording(const std::optional<std::string>& recording_id) {
-  if (session_ && recording_id && session_->recording_id == recording_id) return;
-  if (session_ && (session_->recording_id || !recording_id)) {
-    FinishWriter();
-    session_.reset();
-  }
-  if (!recording_id) return;
-  if (!session_) {
-    session_ = std::make_unique<Session>();
-    AddRecentPackets(GetCreationTime(*recording_id));
-  }
-  session_->recording_id = recording_id;
-  if (session_->first_packet_time) StartSession();
+  if (session_ && session_->recording_id == recording_id) return;
+  FinishWriter();
+  session_.reset();
+  if (!recording_id) return held_speech_.MarkUnrecorded();
+  session_ = std::make_unique<Session>();
+  session_->recording_id = *recording_id;
+  AddHeldSpeech(std::exchange(held_speech_, {}));
 }
 
-// An older recording continues for a meeting that has resumed, and must not get the speech of another.
-void TrackRecorder::AddRecentPackets(WallTime start_time) {
-  const TimeDelta start_age = scheduler_.GetWallTime() - start_time;
-  for (const RecentPacket& recent : std::exchange(recent_packets_, {})) {
-    const TimeDelta age = scheduler_.GetNow() - recent.arrival_time;
-    if (age <= start_age && start_age <= kMaxStartNoticeDelay)
-      WritePacket(recent.identity, recent.packet, /*is_selected=*/true, age);
+void TrackRecorder::AddHeldSpeech(const HeldSpeech& speech) {
+  const Timestamp now = scheduler_.GetNow();
+  if (const auto& interval = speech.GetDiscardedInterval();
+      interval && now - interval->end_time <= GetRecordingAge())
+    MarkDroppedInterval(now - interval->start_time, now - interval->end_time);
+  const bool is_notice_late = speech.IsUnrecorded() && GetRecordingAge() > kMaxStartNoticeDelay;
+  for (const HeldSpeech::Packet& packet : speech.GetPackets()) {
+    const TimeDelta age = now - packet.arrival_time;
+    if (age > GetRecordingAge()) continue;
+    is_notice_late ? MarkDroppedInterval(age, age)
+                   : WritePacket(packet.identity, packet.frame, packet.is_selected, age);
   }
 }
 
 void TrackRecorder::WritePacket(const std::string& identity, const FramePointer& packet, bool is_selected,
                                 TimeDelta queue_delay) {
-  if (!session_) {
-    const Timestamp now = scheduler_.GetNow();
-    while (!recent_packets_.empty() && recent_packets_.front().arrival_time < now - kMaxStartNoticeDelay)
-      recent_packets_.pop_front();
-    if (is_selected) recent_packets_.push_back({identity, packet, now});
-    return;
-  }
-  // The writer has ended, and the call's state does not show the stop yet.
-  if (session_->has_started && !timer_.IsRunning()) return;
-  StartClock(queue_delay);
+  if (!session_)
+    return held_speech_.AddPacket({identity, packet, is_selected, scheduler_.GetNow() - queue_delay});
+  if (!EnsureWriter(queue_delay)) return;
   session_->assembler.AddPacket(identity, packet, is_selected, GetNow() - queue_delay);
-  ++(session_->has_started ? packet_count_ : session_->held_packet_count);
-  if (session_->recording_id && !session_->has_started) StartSession();
+  ++packet_count_;
 }
 
 void TrackRecorder::MarkDroppedPacket(const Frame& packet) {
-  if (!session_ || (!session_->first_packet_time && !session_->recording_id)) return;
-  // The marker needs a ledger, also if no packet has been written yet.
-  StartClock({});
-  session_->assembler.MarkDroppedPacket(packet, GetNow());
-  if (session_->recording_id && !session_->has_started) StartSession();
+  if (!session_) return MarkDroppedInterval({}, {});
+  if (EnsureWriter({})) session_->assembler.MarkDroppedPacket(packet, GetNow());
 }
 
-void TrackRecorder::StartClock(TimeDelta queue_delay) {
-  if (session_->first_packet_time) return;
-  session_->clock_offset =
-      scheduler_.GetWallTime().time_since_epoch() - scheduler_.GetNow().time_since_epoch();
-  session_->clock_drift.emplace(scheduler_);
-  session_->first_packet_time = GetNow() - queue_delay;
+void TrackRecorder::MarkDroppedInterval(TimeDelta start_age, TimeDelta end_age) {
+  const Timestamp now = scheduler_.GetNow();
+  if (!session_) return held_speech_.AddDiscardedInterval(now - start_age, now - end_age);
+  if (EnsureWriter(start_age))
+    session_->assembler.MarkDroppedInterval(GetNow() - start_age, GetNow() - end_age);
+}
+
+TimeDelta TrackRecorder::GetRecordingAge() const {
+  return scheduler_.GetWallTime() - GetCreationTime(session_->recording_id);
 }
 
 CaptureTime TrackRecorder::GetNow() const {
   return CaptureTime(scheduler_.GetNow().time_since_epoch() + session_->clock_offset);
 }
 
-void TrackRecorder::StartSession() {
-  session_->has_started = true;
-  packet_count_ += session_->held_packet_count;
-  session_->min_time = std::min(GetNow(), ToCaptureTime(GetCreationTime(*session_->recording_id)));
-  StartWriter(std::max(session_->min_time, *session_->first_packet_time));
+bool TrackRecorder::EnsureWriter(TimeDelta age) {
+  // A writer can end before the call's state shows the stop.
+  if (session_->clock_drift) return timer_.IsRunning();
+  session_->clock_offset =
+      scheduler_.GetWallTime().time_since_epoch() - scheduler_.GetNow().time_since_epoch();
+  session_->clock_drift.emplace(scheduler_);
+  session_->min_time = std::min(GetNow(), ToCaptureTime(GetCreationTime(session_->recording_id)));
+  StartWriter(std::max(session_->min_time, GetNow() - age));
+  return true;
 }
 
 void TrackRecorder::StartWriter(CaptureTime open_time) {
-  status_ = {*session_->recording_id, WallTime(open_time.time_since_epoch())};
+  status_ = {session_->recording_id, WallTime(open_time.time_since_epoch())};
   const auto handle_opening = [this, time = status_->open_time] {
     status_->is_committed |= status_->open_time == time;
     on_status_changed_();

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/io/clock_drift.h"
+#include "media/model/held_speech.h"
 #include "media/model/recording_sink.h"
 #include "recording/model/track_assembler.h"
 #include "recording/writer/recording_writer.h"
@@ -21,22 +22,20 @@ class TrackRecorder : public SpeechSink {
   void WritePacket(const std::string& identity, const FramePointer& packet, bool is_selected,
                    TimeDelta queue_delay) override;
   void MarkDroppedPacket(const Frame& packet) override;
+  void MarkDroppedInterval(TimeDelta start_age, TimeDelta end_age) override;
   std::optional<TrackStatus> GetTrackStatus() const override { return status_; }
   void ObserveTrackStatus(std::function<void()> callback) override {
     on_status_changed_ = std::move(callback);
   }
 
  private:
-  // The packets for one recording, or for one that is not known yet.
+  // The packets for one recording.
   struct Session {
-    std::optional<RecordingId> recording_id;
+    RecordingId recording_id;
     TrackAssembler assembler;
-    std::optional<CaptureTime> first_packet_time;
-    TimeDelta clock_offset{};  // From the monotonic clock to the recording's timeline.
-    std::optional<ClockDrift> clock_drift;
+    TimeDelta clock_offset{};               // From the monotonic clock to the recording's timeline.
+    std::optional<ClockDrift> clock_drift;  // Set from the first packet on.
     CaptureTime min_time;
-    bool has_started = false;
-    uint64_t held_packet_count = 0;  // Before that.
     // Of the current ledger.
     std::weak_ptr<RecordingWriter> writer;
     CaptureTime cut_time;
@@ -44,17 +43,11 @@ class TrackRecorder : public SpeechSink {
     std::set<std::string> identities;
   };
 
-  struct RecentPacket {
-    std::string identity;
-    FramePointer packet;
-    Timestamp arrival_time;
-  };
-
-  void AddRecentPackets(WallTime start_time);
+  void AddHeldSpeech(const HeldSpeech& speech);
+  TimeDelta GetRecordingAge() const;
   CaptureTime GetNow() const;
-  // Has no effect after the first packet, which arrived `queue_delay` ago.
-  void StartClock(TimeDelta queue_delay);
-  void StartSession();
+  // Opens a ledger at the first packet, which arrived `age` ago. Returns false once the writer has ended.
+  bool EnsureWriter(TimeDelta age);
   void StartWriter(CaptureTime open_time);
   void FinishWriter();
   void HandleTick();
@@ -63,9 +56,8 @@ class TrackRecorder : public SpeechSink {
   Scheduler& scheduler_;
   uint64_t& packet_count_;
   const WriterFactory start_writer_;
-  // Null while the call is not recorded.
-  std::unique_ptr<Session> session_ = std::make_unique<Session>();
-  std::deque<RecentPacket> recent_packets_;  // The selected ones, while `session_` is null.
+  std::unique_ptr<Session> session_;  // Null while no recording is known.
+  HeldSpeech held_speech_;            // Meanwhile.
   std::optional<TrackStatus> status_;
   std::function<void()> on_status_changed_ = [] {};
   Timer timer_;

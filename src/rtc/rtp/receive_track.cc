@@ -372,8 +372,10 @@ void ReceiveTrack::AssignTimes(int layer_index, ReceivedFrame& received) {
       received.fills_gap ? capture_clock_.GetEarlierCaptureTime(layer_index, received.rtp_timestamp)
                          : capture_clock_.AssignCaptureTime(layer_index, received.rtp_timestamp);
   if (parameters_.kind == MediaKind::kVideo) {
-    received.frame->is_delayed =
-        delay_detector_.AddFrame(received.frame->position.capture_time, received.arrival_time);
+    CaptureTime& capture_time = received.frame->position.capture_time;
+    capture_time += layers_[layer_index].clock_corrector.AddFrame(received.rtp_timestamp, capture_time,
+                                                                  received.arrival_time);
+    received.frame->is_delayed = delay_detector_.AddFrame(capture_time, received.arrival_time);
     // A viewer cannot tell which frames were retransmitted on this hop, and so adds their mean delay by
     // itself.
     constexpr TimeDelta kMaxSourceDelay = 280ms;

@@ -10,6 +10,7 @@
 #include "rtc/rtp/rtcp_writer.h"
 #include "rtc/rtp/rtp_session.h"
 #include "rtc/rtp/spatial_layer_splitter.h"
+#include "rtc/rtp/stalled_clock_corrector.h"
 #include "rtc/rtp/video_receive_stream.h"
 
 namespace ronde {
@@ -65,6 +66,7 @@ class ReceiveTrack {
     std::optional<SpatialLayerSplitter> splitter;  // Created by the first VP9 or AV1 picture.
     std::unique_ptr<HeldPacket> held_packet;
     DecodingClock decoding_clock;
+    StalledClockCorrector clock_corrector;
     std::optional<SenderReport> sender_report;
   };
 

@@ -731,6 +731,27 @@ TEST_F(CellAudioFeedTest, ReadsAndCaptionsACallOfTwoOtherRegions) {
   }
 }
 
+TEST_F(CellAudioFeedTest, StartsAtTheHomesTimeInCellsWithOtherClocks) {
+  checks_capture_times_ = false;
+  for (int index = 0; index < 5; ++index) {
+    ASSERT_TRUE(cluster_.SetNodeClockOffset(kUsNode + index, -8s));
+    ASSERT_TRUE(cluster_.SetNodeClockOffset(kAsiaNode + index, 8s));
+  }
+  world_.RunFor(5s);
+  AddSpeaker("alice", 0);
+  AddSpeaker("bob", kUsNode);
+  AddSpeaker("carol", kAsiaNode);
+  FeedClient& reader = AddReader();
+  SendSpeech(1s);
+  reader.Connect(1);
+  SendSpeech(4s);
+  ExpectCompleteAudio(reader);
+  for (const json::value& frame : reader.frames) {
+    const size_t index = std::stoul(DecodeBase64(GetString(frame, "data"))->substr(1));
+    ASSERT_GE(sent_packets_.at(index).time, *reader.start_time - 200ms);
+  }
+}
+
 TEST_F(CellAudioFeedTest, WaitsForACallWithoutGivingItAHome) {
   const FeedClient& reader = StartReader(kAsiaNode);
   world_.RunFor(10s);

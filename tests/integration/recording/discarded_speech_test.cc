@@ -1,0 +1,172 @@
+// A speaker sends numbered packets. Each is in the speaker's track, or inside a speech gap.
+
+#include <fmt/format.h>
+
+#include "tests/integration/api/api_test_support.h"
+#include "tests/integration/sip/scripted_room_test_support.h"
+
+namespace ronde::tools {
+namespace {
+
+namespace json = boost::json;
+using testing::IsEmpty;
+
+class DiscardedSpeechTest : public ApiTest {
+ protected:
+  DiscardedSpeechTest() = default;
+  explicit DiscardedSpeechTest(const WorkloadCluster& config) : ApiTest(config) {}
+
+  void StartRecording() {
+    const json::value summary = RequestJson("POST", "/v1/recordings", R"({"call_id": "call"})");
+    path_ = "/v1/recordings/" + std::string(summary.at("recording_id").as_string());
+    start_time_ = client_host_.GetWallTime();
+  }
+  void StartSpeaker(int node_index) {
+    speaker_ = &Join("speaker", node_index);
+    timer_.StartPeriodic(20ms);
+    world_.RunFor(3s);
+  }
+  std::string ReadTrack() {
+    const HttpResponse response =
+        SendRequest({"GET", path_ + "/tracks/speaker", "Bearer " + cluster_.GetEndpoints().keys.api_key});
+    EXPECT_EQ(response.status, 200) << response.body;
+    return response.body;
+  }
+
+  // Returns the speech gaps.
+  json::array StopAndExpectCoverage() {
+    timer_.Stop();
+    world_.RunFor(3s);
+    RequestJson("POST", path_ + "/stop");
+    world_.RunFor(3s);
+    const json::value recording = RequestJson("GET", path_);
+    const json::array& gaps = recording.at("speech_gaps").as_array();
+    // Playback omits up to 0.5 s of speech before the first frame.
+    const WallTime first_frame_time(
+        TimeDelta(recording.at_pointer("/segments/0/start_us").to_number<int64_t>()));
+    const WallTime min_time = first_frame_time <= start_time_ + 500ms ? first_frame_time : start_time_;
+    const std::string track = ReadTrack();
+    std::vector<int64_t> lost_times_ms;
+    for (size_t index = 0; index < send_times_.size(); ++index) {
+      const WallTime time = send_times_[index];
+      const bool is_saved = track.find(FormatPayload(index)) != std::string::npos;
+      EXPECT_FALSE(is_saved && time < start_time_ - 300ms) << "index=" << index << " precedes the start";
+      const bool is_marked = std::ranges::any_of(gaps, [time](const json::value& gap) {
+        // A remote edge's speech is placed by its arrival in the home.
+        return TimeDelta(gap.at("start_us").to_number<int64_t>()) - 100ms <= time.time_since_epoch() &&
+               time.time_since_epoch() < TimeDelta(gap.at("end_us").to_number<int64_t>());
+      });
+      if (time > min_time && !is_saved && !is_marked) lost_times_ms.push_back((time - start_time_) / 1ms);
+    }
+    EXPECT_GT(send_times_.size(), 200);
+    EXPECT_THAT(lost_times_ms, IsEmpty()) << gaps;
+    return gaps;
+  }
+
+  ScriptedParticipant* speaker_ = nullptr;
+  std::string path_;
+
+ private:
+  static std::string FormatPayload(size_t index) { return fmt::format("\xf8packet{:06}", index); }
+
+  void SendPacket() {
+    const std::string payload = FormatPayload(send_times_.size());
+    if (speaker_->SendAudioPacket(Bytes(payload.begin(), payload.end()), /*audio_level=*/20,
+                                  client_host_.GetNow().time_since_epoch()))
+      send_times_.push_back(client_host_.GetWallTime());
+  }
+
+  WallTime start_time_;
+  std::vector<WallTime> send_times_;
+  Timer timer_{client_host_, [this] { SendPacket(); }};
+};
+
+class UnadmittedSpeechTest : public DiscardedSpeechTest {
+ protected:
+  // The speaker resumes on a node that is new to the call, while the controller cannot admit it.
+  void ResumeWhileControllerIsPaused(TimeDelta duration) {
+    ScriptedParticipant& probe = Join("probe", 0);
+    const int controller = FindController();
+    probe.SendMessage(R"({"type": "leave"})");
+    api_node_index_ = (controller + 1) % kNodeCount;
+    StartSpeaker(api_node_index_);
+    StartRecording();
+    world_.RunFor(2s);
+    speaker_->Connect((controller + 2) % kNodeCount);
+    cluster_.SetNodePaused(controller, true);
+    world_.RunFor(duration);
+    cluster_.SetNodePaused(controller, false);
+    world_.RunFor(4s);
+  }
+};
+
+TEST_F(UnadmittedSpeechTest, IsSavedAfterAPromptAdmission) {
+  ResumeWhileControllerIsPaused(150ms);
+  EXPECT_THAT(StopAndExpectCoverage(), IsEmpty());
+}
+
+TEST_F(UnadmittedSpeechTest, IsSavedOrMarkedAfterTheFailureOfTheController) {
+  ResumeWhileControllerIsPaused(3s);
+  StopAndExpectCoverage();
+}
+
+TEST_F(DiscardedSpeechTest, DrainKeepsTheSpeechOfARoomUntilItAnswersItsNextOwner) {
+  Join("host", 1);
+  const int owner = (FindController() + 1) % kNodeCount;
+  api_node_index_ = (owner + 1) % kNodeCount;
+  ScriptedRoom room(world_, cluster_, "v=0\nc=IN IP4 {ip}\nm=audio {audio} RTP/AVP 0\n");
+  ASSERT_EQ(room.Dial(owner, "call").status, 200);
+  room.StartMicrophone();
+  StartRecording();
+  world_.RunFor(3s);
+  const auto count_packets = [&] {
+    return cluster_.GetNodeCounters(owner).GetValues().at("recording_audio_packets");
+  };
+  const uint64_t packet_count = count_packets();
+  // The room drops the re-INVITE and its first two repetitions.
+  room.admitted_node = room.sip_socket->GetLocalAddress();
+  cluster_.DrainNode(owner);
+  world_.RunFor(3s);
+  ASSERT_EQ(room.CountRequests("INVITE"), 0);
+  EXPECT_NEAR(count_packets() - packet_count, 150, 2);
+}
+
+class RemoteSpeechTest : public DiscardedSpeechTest {
+ protected:
+  static constexpr int kRemoteRegion = 1;
+
+  RemoteSpeechTest()
+      : DiscardedSpeechTest(CreateRegionalCluster({{"eu", 1, 5}, {"us", 1, 5}, {"asia", 1, 5}}, 80ms)) {
+    world_.RunFor(3s);
+    Join("host", 0);
+    StartSpeaker(5);
+  }
+};
+
+TEST_F(RemoteSpeechTest, IsCompleteFromTheStartWithoutAFault) {
+  StartRecording();
+  world_.RunFor(3s);
+  EXPECT_THAT(StopAndExpectCoverage(), IsEmpty());
+}
+
+TEST_F(RemoteSpeechTest, IsSavedOrMarkedIfACutDelaysTheNoticeOfTheStart) {
+  cluster_.SetRegionPartitioned(kRemoteRegion, true);
+  StartRecording();
+  world_.RunFor(1500ms);
+  cluster_.SetRegionPartitioned(kRemoteRegion, false);
+  world_.RunFor(5s);
+  StopAndExpectCoverage();
+}
+
+TEST_F(RemoteSpeechTest, IsMarkedThroughoutALongCut) {
+  StartRecording();
+  world_.RunFor(3s);
+  cluster_.SetRegionPartitioned(kRemoteRegion, true);
+  world_.RunFor(15s);
+  cluster_.SetRegionPartitioned(kRemoteRegion, false);
+  world_.RunFor(5s);
+  StopAndExpectCoverage();
+}
+
+}  // namespace
+}  // namespace ronde::tools
