@@ -177,7 +177,7 @@ Result<EdgeReportResponse> CallController::ApplyReport(NodeIdentity edge_node, E
     edge.composite_viewers = std::move(report.composite_viewers);
     edge.has_pending_handover = !report.pending_handovers.empty() || report.has_pending_join;
     confirmations_.CheckEdges();
-    coordinator_.GetSpeechCoverage().HandleReport(edge_node, report);
+    coordinator_.HandleSpeechStatus(edge_node, report);
     ApplyConnections(edge_node, report, response);
     for (const auto& [participant_id, sample] : report.quality_samples)
       coordinator_.HandleQuality(participant_id, sample);
@@ -189,6 +189,7 @@ Result<EdgeReportResponse> CallController::ApplyReport(NodeIdentity edge_node, E
     if (context_.membership.IsRevoked(edge_node)) HandleNodeRevoked(edge_node);
     ScheduleUpdate();
   }
+  response.is_speech_edge = coordinator_.IsSpeechEdge(edge_node);
   // The edge must not admit a participant under an earlier state that names a recording.
   const bool may_name_recording =
       report.previous_state ? report.previous_state->recording_id.has_value() : report.state_version != 0;
@@ -416,6 +417,9 @@ bool CallController::RunMaintenance(UnconfirmedEdgeTracker& unconfirmed_edge_tra
     return true;
   });
   if (previous_speaker_offer_.CheckSlots()) ScheduleUpdate();
+  if (state_.recording_id &&
+      coordinator_.GetSpeechCoverage().DescribeEdges(state_.recording_id) != state_.speech_edges)
+    ScheduleUpdate();
   stream_inputs_.SendInputs(state_);
   if (!edges_.empty()) return true;
   renditions_.StopAllRenditions(coordinator_.MayMeetingResume());
@@ -450,12 +454,12 @@ void CallController::UpdateState() {
     if (edge.has_adopted_audio && std::ranges::count(state.audio_nodes, node) == 0)
       state.audio_nodes.push_back(node);
   }
-  coordinator_.GetSpeechCoverage().FillState(state);
   RecordingMonitor& monitor = coordinator_.GetRecordingMonitor();
   const bool is_recorded = coordinator_.IsRecorded();
   monitor.SetObservation({is_recorded, roster_.HasConfirmedParticipant(),
                           !state.publishers.empty() || !state.audio_nodes.empty()});
   state.recording_id = is_recorded ? monitor.GetRecordingId() : std::nullopt;
+  state.speech_edges = coordinator_.GetSpeechCoverage().DescribeEdges(state.recording_id);
   state.recording_fault = is_recorded ? monitor.GetFault() : std::nullopt;
   // The composite would record new participants, and an update of it needs authority.
   if (is_composite_recorded_ && !is_recorded && monitor.GetRecordingId() &&

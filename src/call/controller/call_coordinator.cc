@@ -113,9 +113,46 @@ std::vector<CallCommand> CallCoordinator::ListDueCommands(const CallRecord& reco
     if (auto* resume = std::get_if<ResumeSession>(&command.action))
       resume->absence = meeting_.FindAbsenceForJoin(record, /*identity=*/{});
   }
+  ListSpeechEdgeUpdate(record, commands);
   if (commands.empty()) meeting_.ListTimeouts(record, commands);
+  if (!commands.empty() && std::holds_alternative<EndRecording>(commands.back().action))
+    commands.insert(commands.begin(), CreateStopPreparation(record));
   slots_.ListDueCommands(record, commands);
   return commands;
+}
+
+bool CallCoordinator::MayRecordSpeech(const CallRecord& record) const {
+  return record.head.recording && (!record.head.recording->IsBound() || meeting_.IsRecorded(record));
+}
+
+void CallCoordinator::ListSpeechEdgeUpdate(const CallRecord& record,
+                                           std::vector<CallCommand>& commands) const {
+  if (!record.head.recording) return;
+  UpdateSpeechEdges update = speech_coverage_.CreateUpdate(record, MayRecordSpeech(record));
+  // Until the meeting's absence is committed, its participants can resume on an edge that nothing lists. The
+  // listed edges stand for that one: each hands the call's state over, or gets a marker.
+  if (update.HasRemovals() && !record.head.recording->absence && meeting_.FindAbsence(record))
+    update = {update.recording_id, update.listed_edges};
+  if (!update.listed_edges.empty() || update.HasRemovals()) commands.push_back({std::move(update)});
+}
+
+CallCommand CallCoordinator::CreateStopPreparation(const CallRecord& record) const {
+  if (!MayRecordSpeech(record)) return {Barrier()};
+  const RecordingId& id = record.head.recording->id;
+  return {UpdateSpeechEdges{id, speech_coverage_.ListUnconfirmedEdges(id)}};
+}
+
+void CallCoordinator::PrepareStop(Timestamp deadline) {
+  store_.AddRequest(
+      {std::bind_front(&CallCoordinator::CreateStopPreparation, this), deadline, [](const auto&) {}});
+}
+
+void CallCoordinator::HandleSpeechStatus(const NodeIdentity& edge_node, const EdgeReport& report) {
+  if (speech_coverage_.HandleReport(edge_node, report)) store_.ScheduleCommit();
+}
+
+bool CallCoordinator::IsSpeechEdge(const NodeIdentity& edge_node) const {
+  return FindRecord() != nullptr ? speech_coverage_.IsListed(edge_node) : IsRecorded();
 }
 
 CallCoordinator::Verdict CallCoordinator::JudgeSession(const Participant& participant) const {
@@ -176,6 +213,9 @@ bool CallCoordinator::MayMeetingResume() const {
 void CallCoordinator::HandleJoin(const JoinCallRequest& request, const Callback<JoinOutcome>& callback) {
   HandleDepartures(request.departures, [](const Status&) {});
   const NewSession& session = request.session;
+  // A due command lists the edge in the transaction of the join.
+  if (request.microphone_time)
+    speech_coverage_.HandleJoin(session.participant.edge_node, *request.microphone_time);
   const auto create_command =
       [this,
        join = JoinCall{session.participant, session.has_media, std::nullopt, session.credentials,
@@ -235,6 +275,7 @@ void CallCoordinator::HandleCommand(const CommandRequest& request, std::optional
                                                    : !meeting_.HasParticipants(record));
       return CallCommand{change};
     };
+    if (change->action == SettingsAction::kEnd) PrepareStop(deadline);
     return AddCommand(request, deadline, create_command, std::move(callback));
   }
   // A dial keeps its own result, so the command needs no ID.
@@ -314,6 +355,7 @@ void CallCoordinator::StartRecordingRequest() {
     const auto* stop = std::get_if<RecordingStopRequest>(&next.request.action);
     if (stop == nullptr) break;
     const EndRecording command{stop->recording_id, StopReason::kRequested, next.request.time};
+    PrepareStop(next.deadline);
     AddCommand(
         next.request, next.deadline, [command](const CallRecord&) { return CallCommand{command}; },
         std::move(next.callback));
@@ -330,7 +372,8 @@ void CallCoordinator::StartRecordingRequest() {
     const auto create_command = [this, recording_id, time = start.request.time,
                                  requester = start.requester](const CallRecord& record) {
       return CallCommand{BeginRecording{recording_id, time, requester, meeting_.HasParticipants(record),
-                                        monitor_.HasMedia(), meeting_.FindSettledAbsence(record)}};
+                                        monitor_.HasMedia(), meeting_.FindSettledAbsence(record),
+                                        speech_coverage_.ListUnconfirmedEdges(recording_id)}};
     };
     status ? AddCommand(start.request, start.deadline, create_command, std::move(start.callback))
            : start.callback(status.GetError());
@@ -370,7 +413,7 @@ bool CallCoordinator::RunMaintenance() {
   dials_.RunMaintenance(*record);
   live_streams_.OfferStreams(*record);
   meeting_.RunMaintenance(*record);
-  const bool has_pending_marker = speech_coverage_.RunMaintenance(*record);
+  const bool has_pending_edges = speech_coverage_.RunMaintenance();
   const bool has_due_work =
       !ListDueCommands(*record).empty() || store_.HasExpired() || store_.HasObsoletePatch();
   if (has_due_work) store_.ScheduleCommit();
@@ -378,7 +421,7 @@ bool CallCoordinator::RunMaintenance() {
   const bool expires_soon = record->head.sequence != 0 && record->GetSessions().empty() &&
                             !record->settings.expiry_time &&
                             record->head.expiry_time <= context_.scheduler.GetWallTime() + kHeadRetention;
-  return is_needed || has_due_work || has_pending_marker || expires_soon || !store_.IsSettled() ||
+  return is_needed || has_due_work || has_pending_edges || expires_soon || !store_.IsSettled() ||
          record->head.IsActive() || store_.HasWriteExcess();
 }
 

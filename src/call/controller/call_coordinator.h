@@ -56,6 +56,9 @@ class CallCoordinator {
   // Returns nothing unless the call's tenant has a limit of slots.
   std::optional<SlotAllowance> FindSlotAllowance() const;
 
+  void HandleSpeechStatus(const NodeIdentity& edge_node, const EdgeReport& report);
+  // See `EdgeReportResponse::is_speech_edge`.
+  bool IsSpeechEdge(const NodeIdentity& edge_node) const;
   SpeechCoverage& GetSpeechCoverage() { return speech_coverage_; }
   DialogSupervisor& GetDialogs() { return dialogs_; }
 
@@ -88,6 +91,13 @@ class CallCoordinator {
   };
 
   std::vector<CallCommand> ListDueCommands(const CallRecord& record) const;
+  // False while a later meeting has taken the place of the recorded one.
+  bool MayRecordSpeech(const CallRecord& record) const;
+  void ListSpeechEdgeUpdate(const CallRecord& record, std::vector<CallCommand>& commands) const;
+  // Precedes a command that stops the recording, so that its list of edges is complete and has current times.
+  CallCommand CreateStopPreparation(const CallRecord& record) const;
+  // Adds that command as a request.
+  void PrepareStop(Timestamp deadline);
   void HandleRecord(const CallChanges* changes);
   void HandleObservation();
   void AddCommand(const CommandRequest& request, Timestamp deadline,
@@ -104,7 +114,7 @@ class CallCoordinator {
   PresenceTracker presence_{context_};
   RecordedMeeting meeting_;
   RecordingMonitor monitor_;
-  SpeechCoverage speech_coverage_{context_, presence_, recording_service_.GetCatalog()};
+  SpeechCoverage speech_coverage_{context_, recording_service_, call_id_};
   DialSupervisor dials_{context_, call_id_};
   SlotTracker slots_{context_.scheduler, [this] { HandleObservation(); }};
   LiveStreamSupervisor live_streams_{context_, call_id_};

@@ -324,13 +324,12 @@ void ControllerService::RegisterCommandHandlers() {
   registrations_.push_back(messenger.RegisterRequestHandler<SetRecordingRequest>(
       [this](const MessageSender& sender, const SetRecordingRequest& request, const auto& responder) {
         const Result<CallCoordinator*> coordinator = GetCoordinator(request.call_id, sender);
-        coordinator ? SetRecording(**coordinator, request, responder) : responder(coordinator.GetError());
+        coordinator ? SetRecording(request, responder) : responder(coordinator.GetError());
       }));
   registrations_.push_back(messenger.RegisterRequestHandler<CommandRequest>(
       [this](const MessageSender&, const CommandRequest& request, const auto& responder) {
-        const Result<CallCoordinator*> coordinator = GetCoordinator(request.call_id);
-        coordinator ? (*coordinator)->HandleCommand(request, std::nullopt, responder)
-                    : responder(coordinator.GetError());
+        RunCommand(request, std::nullopt,
+                   context_.scheduler.GetNow() + UnconfirmedEdgeTracker::kFirstReportDelay, responder);
       }));
   registrations_.push_back(messenger.RegisterRequestHandler<SecureCallRequest>(
       [this](const MessageSender&, const SecureCallRequest& request, const auto& responder) {
@@ -344,19 +343,39 @@ void ControllerService::RegisterCommandHandlers() {
       }));
 }
 
-void ControllerService::SetRecording(CallCoordinator& coordinator, const SetRecordingRequest& request,
+void ControllerService::RunCommand(const CommandRequest& request, std::optional<ParticipantId> requester,
+                                   Timestamp deadline,
+                                   const CallCoordinator::Callback<CommandResponse>& callback) {
+  const Result<CallCoordinator*> coordinator = GetCoordinator(request.call_id);
+  if (!coordinator) return callback(coordinator.GetError());
+  const auto* change = std::get_if<ChangeSettings>(&request.action);
+  const bool is_stop = std::holds_alternative<RecordingStopRequest>(request.action) ||
+                       (change != nullptr && change->action == SettingsAction::kEnd);
+  const CallRecord* record = (*coordinator)->FindRecord();
+  const Timestamp now = context_.scheduler.GetNow();
+  if (!is_stop || now >= deadline ||
+      (record != nullptr && (!record->head.recording || !record->head.recording->IsBound())) ||
+      !IsCallMoving(request.call_id))
+    return (*coordinator)->HandleCommand(request, requester, callback);
+  context_.scheduler.ScheduleTask(now + kEdgePollInterval, guard_.Bind([=, this] {
+    RunCommand(request, requester, deadline, callback);
+  }));
+}
+
+void ControllerService::SetRecording(const SetRecordingRequest& request,
                                      const Messenger::ResponseCallback<SetRecordingRequest>& responder) {
   CommandRequest command{request.call_id, RecordingStopRequest(), context_.scheduler.GenerateRandom() | 1,
                          request.time};
   if (request.is_enabled) command.action = RecordingStartRequest();
-  coordinator.HandleCommand(
-      command, request.participant_id,
-      [this, is_enabled = request.is_enabled, responder](const Result<CommandResponse>& response) {
-        if (!response) return responder(response.GetError());
-        if (is_enabled || !response->result.recording_id) return responder(kOk);
-        recording_service_.WaitForStop(*response->result.recording_id,
-                                       [responder](const Result<RecordingSummary>&) { responder(kOk); });
-      });
+  RunCommand(command, request.participant_id,
+             context_.scheduler.GetNow() + UnconfirmedEdgeTracker::kFirstReportDelay,
+             [this, is_enabled = request.is_enabled, responder](const Result<CommandResponse>& response) {
+               if (!response) return responder(response.GetError());
+               if (is_enabled || !response->result.recording_id) return responder(kOk);
+               recording_service_.WaitForStop(
+                   *response->result.recording_id,
+                   [responder](const Result<RecordingSummary>&) { responder(kOk); });
+             });
 }
 
 void ControllerService::ObserveRecordings() {

@@ -60,7 +60,11 @@ class ControllerService {
   Result<CallCoordinator*> GetCoordinator(const CallId& call_id);
   // Likewise, for a message that describes the present state of `edge_node`.
   Result<CallCoordinator*> GetCoordinator(const CallId& call_id, const NodeIdentity& edge_node);
-  void SetRecording(CallCoordinator& coordinator, const SetRecordingRequest& request,
+  // A stop or an end waits until `deadline` for the edges of a call that has moved here, which alone know of
+  // edges that the predecessor could not commit. `requester` is the participant who has sent it.
+  void RunCommand(const CommandRequest& request, std::optional<ParticipantId> requester, Timestamp deadline,
+                  const CallCoordinator::Callback<CommandResponse>& callback);
+  void SetRecording(const SetRecordingRequest& request,
                     const Messenger::ResponseCallback<SetRecordingRequest>& responder);
   void ReleaseMovedCalls();
   void RunMaintenance();

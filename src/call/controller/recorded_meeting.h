@@ -26,6 +26,8 @@ class RecordedMeeting {
   bool IsPresenceKnown(const CallRecord& record) const;
   // Whether a session is connected, or within its grace period.
   bool HasParticipants(const CallRecord& record) const;
+  // Returns nothing while a participant of the recorded meeting is connected.
+  std::optional<Absence> FindAbsence(const CallRecord& record) const;
   // Returns the meeting's absence, unless a join of `identity` would continue the meeting.
   std::optional<Absence> FindAbsenceForJoin(const CallRecord& record, const std::string& identity) const;
   // Likewise, unless a participant may still be reconnecting.
@@ -44,7 +46,6 @@ class RecordedMeeting {
   };
 
   bool HasContinued(const RecordingIntent& recording) const;
-  std::optional<Absence> FindAbsence(const CallRecord& record) const;
   Deadlines GetDeadlines(const RecordingIntent& recording, const Absence& absence) const;
 
   const ControllerContext& context_;

@@ -10,6 +10,8 @@ namespace {
 constexpr TimeDelta kClaimInterval = 100ms;
 // A listener with fewer slots gets a mix.
 constexpr size_t kMinSelectedSlots = 2;
+// An earlier recording that is still stopping gets a marker.
+constexpr size_t kMaxKnownRecordingCount = 64;
 
 uint32_t GetCsrc(const Frame& packet) { return static_cast<uint32_t>(ToInteger(packet.participant_id)); }
 
@@ -39,7 +41,36 @@ void CallAudio::ApplyState(const CallState& state, std::vector<StreamLocation> l
   subscriptions_.SetLocations(locations);
   speech_tap_.SetFeed(state.audio_feed);
   // The sink buffers speech until a controller's state shows whether the call is recorded.
-  if (speech_sink_ && state.version != 0) speech_sink_->SetRecording(state.recording_id);
+  if (speech_sink_ && state.version != 0)
+    SetRecording(state.recording_id != finished_recording_id_ ? state.recording_id : std::nullopt);
+}
+
+void CallAudio::SetRecording(const std::optional<std::string>& recording_id) {
+  if (recording_id && std::ranges::count(known_recording_ids_, *recording_id) == 0) {
+    if (known_recording_ids_.size() == kMaxKnownRecordingCount) known_recording_ids_.pop_front();
+    known_recording_ids_.push_back(*recording_id);
+  }
+  speech_sink_->SetRecording(recording_id_ = recording_id);
+}
+
+bool CallAudio::FinishRecording(const std::string& recording_id, TimeDelta start_age) {
+  if (!speech_sink_) return true;
+  if (std::ranges::count(known_recording_ids_, recording_id) == 0) {
+    // Another recording has taken the speech that the sink held.
+    if (recording_id_) return last_packet_time_ < context_.scheduler.GetNow() - start_age;
+    SetRecording(recording_id);
+  }
+  if (recording_id_ == recording_id) {
+    finished_recording_id_ = recording_id;
+    SetRecording(std::nullopt);
+  }
+  return true;
+}
+
+std::optional<TimeDelta> CallAudio::FindUncommittedAge() const {
+  const std::optional<TrackStatus> status = speech_sink_ ? speech_sink_->GetTrackStatus() : std::nullopt;
+  if (!status || status->is_committed) return std::nullopt;
+  return std::max(0us, context_.scheduler.GetWallTime() - status->open_time);
 }
 
 void CallAudio::ApplySettings(const CallSettings& settings, const CallState& state) {
@@ -76,6 +107,7 @@ void CallAudio::RecordPacket(const std::string& identity, FramePointer packet, b
     delayed_packet->sync_delay += delay;
     packet = delayed_packet;
   }
+  last_packet_time_ = context_.scheduler.GetNow();
   speech_sink_->WritePacket(identity, packet, is_selected, {});
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 
 #include "call/edge/edge_context.h"
@@ -26,7 +27,7 @@ class CallAudio {
     std::function<void(ParticipantId)> claim_speaker;
     // A participant on any node has begun to speak, and may be the active speaker in about 250 ms.
     std::function<void(ParticipantId)> on_speech_onset;
-    // The result of `GetTrackStatus` has changed.
+    // The result of `FindUncommittedAge` may have changed.
     std::function<void()> on_track_changed;
   };
 
@@ -59,9 +60,11 @@ class CallAudio {
   void HandleTileDelay(const TileDelayMessage& message) {
     tile_delays_.SetDelay(message.participant_id, message.delay, context_.scheduler.GetNow());
   }
-  std::optional<TrackStatus> GetTrackStatus() const {
-    return speech_sink_ ? speech_sink_->GetTrackStatus() : std::nullopt;
-  }
+  // See `SpeechStatus::uncommitted_age`.
+  std::optional<TimeDelta> FindUncommittedAge() const;
+  // Ends a recording that was started `start_age` ago and has been stopped, whatever the call's state shows.
+  // Returns false if speech for it is lost without a marker.
+  bool FinishRecording(const std::string& recording_id, TimeDelta start_age);
   // The listener gets the other participants' audio on its audio receive slots until it is unregistered.
   // With a single slot it gets a mix, in the codec of the slot's first format.
   Registration AddListener(ParticipantId participant_id, MediaConnection& connection);
@@ -74,6 +77,7 @@ class CallAudio {
   };
 
   Registration AddMixListener(const Listener& listener);
+  void SetRecording(const std::optional<std::string>& recording_id);
   void RecordPacket(const std::string& identity, FramePointer packet, bool is_selected);
   void DistributePacket(const FramePointer& packet);
 
@@ -83,6 +87,11 @@ class CallAudio {
   const StreamLocation location_;
   std::unique_ptr<Publication> publication_;
   std::unique_ptr<SpeechSink> speech_sink_;  // May be null.
+  std::optional<std::string> recording_id_;  // Of `speech_sink_`.
+  // The last recordings that `speech_sink_` has had, the oldest first.
+  std::deque<std::string> known_recording_ids_;
+  std::optional<std::string> finished_recording_id_;
+  Timestamp last_packet_time_ = Timestamp::min();
   SpeechTap speech_tap_{context_.scheduler, context_.speech_buffers, call_id_};
   TileDelays tile_delays_;
   AudioSubscriptions subscriptions_;

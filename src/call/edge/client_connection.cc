@@ -305,13 +305,15 @@ Status ClientConnection::PrepareSession(const JoinRequest& join) {
   }
   pending_join_ =
       host_.get_call(admission_.call_id)
-          .CommitJoin({admission_.participant,
-                       !required_permissions.IsEmpty(),
-                       {admission_.join_token_expiry_time},
-                       std::nullopt,
-                       required_permissions},
-                      GetCommitTimeout(join),
-                      std::bind_front(&ClientConnection::HandleJoinOutcome, this, join, std::move(offer)));
+          .CommitJoin(
+              {admission_.participant,
+               !required_permissions.IsEmpty(),
+               {admission_.join_token_expiry_time},
+               std::nullopt,
+               required_permissions,
+               std::ranges::count(join.sources, SourceKind::kMicrophone, &SourceDeclaration::kind) > 0},
+              GetCommitTimeout(join),
+              std::bind_front(&ClientConnection::HandleJoinOutcome, this, join, std::move(offer)));
   return kOk;
 }
 

@@ -453,13 +453,27 @@ void EdgeCall::FillReport(EdgeReport& report) {
   for (const auto& [key, count] : rendition_demand_counts_) report.demanded_renditions.insert(key);
   report.has_pending_join =
       HasPendingJoins() && context_.membership.IsRemote(controller_link_.GetControllerId());
-  report.track = audio_.GetTrackStatus();
+  report.speech = GetSpeechStatus();
   report.acknowledgement_age = report.send_time - std::max(acknowledgement_time_, Timestamp());
   report.needs_h264_cameras = h264_demand_count_ > 0;
   for (const auto& [key, viewers] : composite_viewers_) {
     if (!viewers.empty())
       report.composite_viewers.insert({{key, viewers.begin()->first}, {key, viewers.rbegin()->first}});
   }
+}
+
+// A participant in its grace period can resume here without the controller.
+SpeechStatus EdgeCall::GetSpeechStatus() {
+  SpeechStatus status{session_link_.HasJoinWithMicrophone(), GetState().recording_id,
+                      audio_.FindUncommittedAge()};
+  for (auto& [participant_id, local] : participants_) {
+    if (local.member != nullptr) {
+      local.may_publish_microphone =
+          local.member->HasMicrophone() && local.member->GetAccess().CanPublish(SourceKind::kMicrophone);
+    }
+    status.has_microphone |= local.may_publish_microphone;
+  }
+  return status;
 }
 
 void EdgeCall::HandleStateChange(const CallState& previous_state) {

@@ -33,6 +33,8 @@ class EdgeCall {
     virtual void HandleMediaChange() = 0;
     virtual void HandleCallOverview(const Broadcast<CallOverview>& overview) = 0;
     virtual const ParticipantAccess& GetAccess() const = 0;
+    // Whether it has a microphone, enabled or not.
+    virtual bool HasMicrophone() const = 0;
     // A newer connection of the participant or of its identity exists.
     virtual void HandleSuperseded() = 0;
     // The participant was removed, or the call was ended. The member is no longer in the call.
@@ -138,10 +140,10 @@ class EdgeCall {
   bool IsOrphaned() const;
   size_t CountSenders() const;
   // True once nothing is left to serve or to report.
-  bool HasUncommittedChanges() const { return !session_link_.IsIdle(); }
+  bool HasUncommittedChanges() const { return !session_link_.IsIdle() || controller_link_.IsSpeechEdge(); }
   bool IsIdle() const {
     return participants_.empty() && standbys_.empty() && controller_link_.IsSynchronized() &&
-           session_link_.IsIdle();
+           !HasUncommittedChanges();
   }
   // A session can outlive its participant's removal, so it holds a reference until it is destroyed.
   std::shared_ptr<const void> AcquireReference() const { return reference_; }
@@ -160,6 +162,7 @@ class EdgeCall {
     bool is_accepted = false;                      // By the controller.
     bool is_admitted = false;
     bool was_standby = false;
+    bool may_publish_microphone = false;  // As of the last report with a member.
     // While connected, a sample that is not reported yet. Afterwards, the final one.
     std::optional<ConnectionQuality> quality;
 
@@ -181,6 +184,7 @@ class EdgeCall {
   // Sends the message to its local recipients, or holds it while this node has no lease.
   void DeliverData(const DataMessage& message);
   void FillReport(EdgeReport& report);
+  SpeechStatus GetSpeechStatus();
   void HandleStateChange(const CallState& previous_state);
   void UpdateAudio();
   // Returns true if the sources have changed.

@@ -31,6 +31,8 @@ struct EdgeContext {
   WorkerPool* codec_pool = nullptr;
   RemoteCells* remote_cells = nullptr;  // Null unless the cell is part of a deployment.
   ModeratorRequestHandler run_moderator_request = nullptr;
+  // Whether a writer of this node has yet to commit its ledger in that recording.
+  std::function<bool(const std::string& recording_id)> has_uncommitted_ledger = nullptr;
   LostSpeechReporter* lost_speech_reporter = nullptr;  // Set by `EdgeService` with `remote_cells`.
   SpeechBuffers* speech_buffers = nullptr;             // Set by `EdgeService`.
 };

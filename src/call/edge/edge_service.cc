@@ -114,6 +114,10 @@ EdgeService::EdgeService(const EdgeContext& context, OverloadControl& overload, 
             if (call == calls_.end()) return;
             call->second.GetControllerLink().ApplySettings(update.settings);
             if (update.patch) call->second.GetControllerLink().ApplyPatch(*update.patch);
+          })),
+      probe_handler_(context.messenger.RegisterHandler<ReportProbe>(
+          [this](const MessageSender&, const ReportProbe& probe) {
+            GetCall(probe.call_id).GetControllerLink().ScheduleReport();
           })) {
   context_.speech_buffers = &speech_buffers_;
   if (context.remote_cells != nullptr && context.create_speech_sink) {

@@ -6,6 +6,7 @@
 #include "call/edge/call_migrator.h"
 #include "call/edge/client_connection.h"
 #include "call/edge/remote_speech.h"
+#include "call/edge/speech_finisher.h"
 
 namespace ronde {
 
@@ -63,6 +64,8 @@ class EdgeService {
   Registration orphaned_call_handler_;
   Registration membership_observer_;
   Registration remote_settings_handler_;
+  Registration probe_handler_;
+  SpeechFinisher speech_finisher_{context_, calls_};
   std::optional<RemoteSpeechReceiver> remote_speech_receiver_;
 };
 

@@ -118,6 +118,10 @@ class ParticipantSession final : private EdgeCall::Member {
   void HandleInterruption() override;
   void HandleMediaChange() override { egress_->UpdateSlots(); }
   void HandleCallOverview(const Broadcast<CallOverview>& overview) override;
+  bool HasMicrophone() const override {
+    return std::ranges::any_of(
+        sources_by_track_, [](const auto& entry) { return entry.second.kind == SourceKind::kMicrophone; });
+  }
   void HandleSuperseded() override;
   void HandleEviction(DepartureReason reason) override;
   void HandleSettingsChange() override;

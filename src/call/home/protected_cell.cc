@@ -153,9 +153,10 @@ Task<Status> ProtectedCell::DiscardCall(CallId call_id, MetadataCondition table_
   if (!is_current || !*is_current)
     co_return Error{ErrorCode::kUnavailable, "the cell table may have changed"};
   if (head && head->recording) {
-    const RecordingCatalog::Mutation stop = [takeover_time](RecordingRecord& record) {
-      return record.SetStopTime(takeover_time, StopReason::kCellLost) ? RecordingCatalog::Change::kWrite
-                                                                      : RecordingCatalog::Change::kNone;
+    const RecordingCatalog::Mutation stop = [&](RecordingRecord& record) {
+      if (!record.SetStopTime(takeover_time, StopReason::kCellLost)) return RecordingCatalog::Change::kNone;
+      if (head->recording->IsBound()) record.pending_edges = head->recording->speech_edges;
+      return RecordingCatalog::Change::kWrite;
     };
     const Result<StoredRecording> stored = co_await catalog_.UpdateRecording(head->recording->id, stop);
     if (!stored && stored.GetError().code == ErrorCode::kUnavailable) co_return stored.GetError();

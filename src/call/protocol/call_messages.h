@@ -28,8 +28,23 @@ struct EdgeReportResponse {
   ConnectionGenerations deferred_generations;
   RemoteLeaseGrant lease = RemoteLeaseGrant::kNone;  // Only for an edge of another cell.
   std::optional<SettingsPatch> settings_patch;
+  // A recording lists the edge, or may. The edge's exit would mark a speech gap, so it goes on reporting.
+  bool is_speech_edge = false;
 
-  RONDE_SERIALIZE(state, superseded_generations, settings, deferred_generations, lease, settings_patch)
+  RONDE_SERIALIZE(state, superseded_generations, settings, deferred_generations, lease, settings_patch,
+                  is_speech_edge)
+};
+
+struct SpeechStatus {
+  // A participant or a pending join has a microphone that it may publish. It may be muted.
+  bool has_microphone = false;
+  // The recording that the edge knows.
+  std::optional<std::string> recording_id;
+  // Since the arrival of the first speech that is in no committed ledger or marker.
+  std::optional<TimeDelta> uncommitted_age;
+
+  bool CanHaveSpeech() const { return has_microphone || uncommitted_age; }
+  RONDE_SERIALIZE(has_microphone, recording_id, uncommitted_age)
 };
 
 // Everything that one edge node knows about a call. Sent on each change and each second.
@@ -59,7 +74,8 @@ struct EdgeReport {
   ConnectionGenerations pending_handovers;
   // For those `participants` who are in their grace period: the time since the connection ended.
   std::map<ParticipantId, TimeDelta> loss_ages;
-  std::optional<TrackStatus> track;
+  // Release 0.3.0 sends a field with this number.
+  std::optional<std::monostate> reserved_field;
   // Since a controller last answered a report.
   TimeDelta acknowledgement_age{};
   // Those `participants` whose connection waits for the controller's acceptance.
@@ -69,13 +85,23 @@ struct EdgeReport {
   // Of those `participants` that were sampled since the last report, or are in their grace period.
   std::vector<std::pair<ParticipantId, QualitySample>> quality_samples;
   bool accepts_settings_patch = false;
+  SpeechStatus speech;
 
   bool NeedsState() const { return !participants.empty() || !pending_handovers.empty() || has_pending_join; }
 
   RONDE_SERIALIZE(call_id, send_time, participants, demanded_renditions, state_version, previous_state,
                   settings_version, previous_settings, needs_h264_cameras, composite_viewers,
-                  pending_handovers, loss_ages, track, acknowledgement_age, unadmitted_ids, has_pending_join,
-                  quality_samples, accepts_settings_patch)
+                  pending_handovers, loss_ages, reserved_field, acknowledgement_age, unadmitted_ids,
+                  has_pending_join, quality_samples, accepts_settings_patch, speech)
+};
+
+// From a controller to a listed edge that has not reported. The edge sends a report.
+struct ReportProbe {
+  static constexpr MessageType kType{"call.report_probe", PriorityChannel::kControl};
+
+  CallId call_id;
+
+  RONDE_SERIALIZE(call_id)
 };
 
 struct CallStateUpdate {

@@ -10,7 +10,6 @@
 
 #include "base/auth/permissions.h"
 #include "call/protocol/live_stream_messages.h"
-#include "media/model/recording_sink.h"
 #include "media/model/rendition.h"
 #include "media/policy/delivery_decision.h"
 #include "recording/model/recording_types.h"
@@ -146,9 +145,11 @@ struct CallState {
   // Present while the call has an active live stream. It lists those that have a writer.
   std::optional<std::map<LiveStreamId, NodeIdentity>> stream_writers;
   std::optional<AudioFeedState> audio_feed;
-  // The track ledgers that are not committed, of nodes that are not in `audio_nodes`. Absent instead of
-  // empty.
-  std::optional<std::vector<std::pair<NodeIdentity, TrackStatus>>> uncommitted_tracks;
+  // Release 0.3.0 sends a field with this number.
+  std::optional<std::monostate> reserved_field;
+  // The edges that can have speech: see `SpeechCoverage`. One whose speech was last known to be covered over
+  // two seconds ago has that time. Absent instead of empty.
+  std::optional<std::map<NodeIdentity, std::optional<WallTime>>> speech_edges;
 
   // Returns the publishers and the attendees, in order of joining.
   std::vector<const Participant*> ListParticipants() const;
@@ -163,7 +164,7 @@ struct CallState {
                   recording_id, turn_time, attendees, settings_version, recording_fault, needs_h264_cameras,
                   edge_nodes, composite_rungs, unlisted_participants, waiting_count, ended_ids,
                   generation_offset, has_composite_variants, previous_speaker_rungs, pinned_ids,
-                  stream_writers, audio_feed, uncommitted_tracks)
+                  stream_writers, audio_feed, reserved_field, speech_edges)
 };
 
 // Returns the stream that carries the loudest speakers of `call_id` whom `node` serves.

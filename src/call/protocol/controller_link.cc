@@ -128,6 +128,8 @@ void ControllerLink::SendReport() {
   callbacks_.fill_report(report);
   has_participants_ = report.NeedsState();
   has_pending_join_ = report.has_pending_join;
+  reports_speech_ = report.speech.CanHaveSpeech();
+  can_have_speech_ |= reports_speech_;
   is_tracked_ &= has_participants_;
   if (!has_participants_) {
     lease_end_time_.reset();
@@ -192,6 +194,14 @@ void ControllerLink::HandleResponse(Result<EdgeReportResponse> response) {
   has_changes_ |= has_pending_join_;
   if (!response->deferred_generations.empty())
     report_timer_.StartNoLaterThan(scheduler_.GetNow() + kDeferralRetryDelay);
+  can_have_speech_ = reports_speech_;
+  is_speech_edge_ = response->is_speech_edge;
+  if (is_speech_edge_ && !reports_speech_) {
+    // The edge waits for the commit of its confirmation.
+    report_timer_.StartNoLaterThan(scheduler_.GetNow() + confirmation_backoff_.TakeDelay(scheduler_));
+  } else {
+    confirmation_backoff_.Reset();
+  }
   if (response->settings) ApplySettings(*response->settings);
   // The verdicts and the lease hold only with the controller's settings.
   if (response->settings_patch && !ApplyPatch(*response->settings_patch)) return;

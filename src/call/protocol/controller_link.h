@@ -52,6 +52,8 @@ class ControllerLink {
   void ScheduleReport();
   // True if the controller has acknowledged every change.
   bool IsSynchronized() const { return !has_changes_ && !is_in_flight_; }
+  // Whether the exit of this edge could mark a speech gap in a recording.
+  bool IsSpeechEdge() const { return is_speech_edge_ || (state_.recording_id && can_have_speech_); }
   bool IsAttached() const { return is_attached_; }
   // True if no change of the settings is confirmed without this edge, unless its node is revoked.
   bool IsTracked() const { return is_tracked_ && !IsInterrupted(); }
@@ -92,6 +94,10 @@ class ControllerLink {
   bool has_changes_ = false;
   bool has_participants_ = false;  // As last reported.
   bool has_pending_join_ = false;  // Likewise.
+  bool reports_speech_ = false;    // Likewise: see `SpeechStatus::CanHaveSpeech`.
+  bool can_have_speech_ = false;   // From such a report until another is acknowledged.
+  bool is_speech_edge_ = false;    // Of the last response.
+  Backoff confirmation_backoff_{{.initial_delay = 50ms, .max_delay = 1s}};
   ConnectionGenerations reported_generations_;
   // The controller has acknowledged a report with participants, and each later report had some.
   bool is_tracked_ = false;

@@ -46,6 +46,9 @@ void SessionLink::SendJoin(uint64_t join_number) {
   const TimeDelta timeout = round_trip + std::max(entry->second.deadline - scheduler_.GetNow(),
                                                   round_trip > 0us ? 2 * kResponseAllowance : 0us);
   request.timeout = timeout - kResponseAllowance - round_trip;
+  if (request.session.may_have_microphone &&
+      request.session.participant.permissions.Contains(GetPublishPermission(SourceKind::kMicrophone)))
+    request.microphone_time = scheduler_.GetNow();
   request.departures.clear();
   for (const Leave& leave : leaves_) {
     if (leave.identity == request.session.participant.identity &&
@@ -54,6 +57,11 @@ void SessionLink::SendJoin(uint64_t join_number) {
   }
   messenger_.Call(request.controller.id, request, timeout,
                   guard_.Bind(std::bind_front(&SessionLink::HandleJoinResponse, this, join_number)));
+}
+
+bool SessionLink::HasJoinWithMicrophone() const {
+  return std::ranges::any_of(
+      joins_, [](const auto& entry) { return entry.second.request.microphone_time.has_value(); });
 }
 
 void SessionLink::HandleJoinResponse(uint64_t join_number, const Result<JoinOutcome>& outcome) {

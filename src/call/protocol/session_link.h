@@ -27,6 +27,7 @@ class SessionLink {
                        TimeDelta uncertainty = {}, const std::optional<ConnectionQuality>& quality = {});
   void HandleMembershipChange();
   bool HasJoins() const { return !joins_.empty(); }
+  bool HasJoinWithMicrophone() const;
   bool IsIdle() const { return joins_.empty() && leaves_.empty(); }
 
  private:

@@ -35,6 +35,7 @@ struct NewSession {
   JoinCredentials credentials;
   std::optional<StoredDialog> dialog;  // Of a room.
   Permissions required_permissions;    // See `JoinCall`.
+  bool may_have_microphone = true;     // Also a disabled one. Only the edge reads it.
 
   RONDE_SERIALIZE(participant, has_media, credentials, dialog, required_permissions)
 };
@@ -65,8 +66,10 @@ struct JoinCallRequest {
   std::vector<Departure> departures;
   // The transport repeats a message to a restarted node, by when its successor may have refused the join.
   NodeIdentity controller;
+  // Set if the session may publish a microphone. It orders the join and `EdgeReport::send_time`.
+  std::optional<Timestamp> microphone_time;
 
-  RONDE_SERIALIZE(call_id, session, timeout, departures, controller)
+  RONDE_SERIALIZE(call_id, session, timeout, departures, controller, microphone_time)
 };
 
 struct LeaveCallRequest {

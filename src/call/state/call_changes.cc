@@ -18,8 +18,8 @@ void ApplyEntries(const std::map<Id, std::optional<Record>>& changes, std::map<I
 
 }  // namespace
 
-void RecordingEdit::ApplyTo(RecordingRecord& record) const {
-  if (record.stop_time) return;
+bool RecordingEdit::ApplyTo(RecordingRecord& record) const {
+  if (record.stop_time) return true;
   switch (type) {
     case Type::kCreate:
       record.start_time = time;
@@ -41,10 +41,14 @@ void RecordingEdit::ApplyTo(RecordingRecord& record) const {
     case Type::kMarkMissingEncoder:
       record.MarkMissingEncoder(time, end_time);
       break;
+    case Type::kMarkLostSpeech:
+      return record.MarkLostSpeech(lost_speech);
     case Type::kStop:
       record.SetStopTime(time, stop_reason);
+      record.pending_edges = speech_edges;
       break;
   }
+  return true;
 }
 
 CallChanges CallChanges::CreateSnapshot(const CallRecord& record) {

@@ -8,7 +8,16 @@ namespace ronde {
 
 // A change of a recording's record, which its writers change too. It is applied to the current record.
 struct RecordingEdit {
-  enum class Type : uint8_t { kCreate, kBind, kUnbind, kStartMedia, kSetFault, kMarkMissingEncoder, kStop };
+  enum class Type : uint8_t {
+    kCreate,
+    kBind,
+    kUnbind,
+    kStartMedia,
+    kSetFault,
+    kMarkMissingEncoder,
+    kMarkLostSpeech,
+    kStop
+  };
 
   Type type = Type::kCreate;
   RecordingId recording_id;
@@ -17,8 +26,11 @@ struct RecordingEdit {
   std::optional<SaveFault> fault;
   StopReason stop_reason = StopReason::kRequested;
   std::optional<RecordingId> continued_id;  // Of kCreate.
+  LostSpeech lost_speech;                   // Of kMarkLostSpeech.
+  SpeechEdges speech_edges;                 // Of kStop.
 
-  void ApplyTo(RecordingRecord& record) const;
+  // Returns false if `record` certainly needs no write.
+  bool ApplyTo(RecordingRecord& record) const;
 };
 
 // The effect of one command, or of several in order.

@@ -134,6 +134,7 @@ struct BeginRecording {
   bool has_media = false;
   // Of the active recording, if its meeting is over.
   std::optional<Absence> absence;
+  SpeechEdges speech_edges;  // Unused if the active recording continues.
 };
 
 struct EndRecording {
@@ -167,6 +168,16 @@ struct ReportMissingEncoder {
   WallTime end_time;
 };
 
+// Changes `RecordingIntent::speech_edges`.
+struct UpdateSpeechEdges {
+  RecordingId recording_id;
+  SpeechEdges listed_edges;  // The time of one that is listed already can only advance.
+  std::vector<NodeIdentity> confirmed_edges;
+  std::vector<LostSpeech> failed_edges;  // Each is replaced by a marker.
+
+  bool HasRemovals() const { return !confirmed_edges.empty() || !failed_edges.empty(); }
+};
+
 struct ReportUpload {
   RecordingId recording_id;
   UploadedCopy copy;
@@ -196,9 +207,9 @@ struct CallCommand {
   std::variant<Barrier, ClaimCall, InheritCall, JoinCall, ResumeSession, LeaveCall, TimeOutSession,
                CloseMeeting, CloseEndedSession, ChangeSettings, ExpireSettings, BeginRecording, EndRecording,
                MarkAbsence, ConfirmAbsence, ContinueRecording, ReportMediaStart, ReportSaveFault,
-               ReportMissingEncoder, ReportUpload, UpdateDialog, ClaimDialog, BeginDial, ClaimDial,
-               UpdateDial, ExpireDial, ReportSlots, BeginLiveStream, ClaimLiveStream, UpdateLiveStream,
-               StopLiveStream, ExpireLiveStream>
+               ReportMissingEncoder, UpdateSpeechEdges, ReportUpload, UpdateDialog, ClaimDialog, BeginDial,
+               ClaimDial, UpdateDial, ExpireDial, ReportSlots, BeginLiveStream, ClaimLiveStream,
+               UpdateLiveStream, StopLiveStream, ExpireLiveStream>
       action;
   // If it is not zero, a repeat has no effect, and gets the first result.
   uint64_t id = 0;

@@ -13,7 +13,7 @@
 #include "call/protocol/live_stream_messages.h"
 #include "call/protocol/settings_patch.h"
 #include "call/state/usage_meter.h"
-#include "recording/model/recording_types.h"
+#include "recording/model/ledger.h"
 
 namespace ronde {
 
@@ -149,6 +149,8 @@ struct RecordingIntent {
   std::optional<WallTime> unconfirmed_end_time;
   // The recordings in lost cells that this one continues, the oldest first. A stop may name any of them.
   std::vector<RecordingId> earlier_ids;
+  // See `SpeechCoverage`.
+  SpeechEdges speech_edges;
 
   // Its lost participants can resume without a commit.
   bool AwaitsResume() const { return absence && absence->reason == StopReason::kParticipantsLost; }
@@ -163,7 +165,8 @@ struct RecordingIntent {
   }
   bool operator==(const RecordingIntent&) const = default;
   RONDE_SERIALIZE(id, request_time, sequence, binding_sequence, entry_count, has_media, last_leave, absence,
-                  exclusion, fault, refusal_time, confirmation_time, unconfirmed_end_time, earlier_ids)
+                  exclusion, fault, refusal_time, confirmation_time, unconfirmed_end_time, earlier_ids,
+                  speech_edges)
 };
 
 struct CommandResult {

@@ -465,8 +465,8 @@ Task<Result<std::vector<StoredRecording>>> CallStore::AddRecordingWrites(
       Result<StoredRecording> stored = co_await context_.catalog.ReadRecording(edit.recording_id);
       if (!stored && stored.GetError().code == ErrorCode::kUnavailable) co_return stored.GetError();
       // A record that is lost or unreadable must not block the call's other commands.
-      if (!stored) continue;
-      recordings.push_back(*std::move(stored));
+      if (stored && edit.ApplyTo(stored->record)) recordings.push_back(*std::move(stored));
+      continue;
     }
     edit.ApplyTo(recordings.back().record);
   }

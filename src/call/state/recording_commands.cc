@@ -104,7 +104,8 @@ void RemoveRecordedEntry(Transition& transition, const SessionRecord& session) {
                .request_time = recording->request_time,
                .sequence = transition.TakeSequence(),
                .fault = recording->fault,
-               .earlier_ids = recording->earlier_ids};
+               .earlier_ids = recording->earlier_ids,
+               .speech_edges = recording->speech_edges};
   transition.EditRecording(EditType::kUnbind, transition.now);
   if (has_later_sessions) BindRecording(transition, transition.TakeSequence());
 }
@@ -115,6 +116,7 @@ void MarkUnconfirmedAbsence(Transition& transition) {
   const WallTime start_time = std::exchange(recording->confirmation_time, transition.now);
   if (transition.now - start_time <= kMaxUnconfirmedDuration) return;
   std::ignore = Apply(transition, ReportMissingEncoder{start_time, transition.now});
+  MarkLostSpeech(transition, {.start_time = start_time, .end_time = transition.now});
   recording->unconfirmed_end_time = transition.now;
 }
 
@@ -123,8 +125,11 @@ void StopActiveRecording(Transition& transition, StopReason reason, WallTime tim
   if (reason == StopReason::kParticipantsLost)
     time = std::max(time, transition.head.recording->unconfirmed_end_time.value_or(time));
   // The rebuild of the catalog stops that record, and the call must not wait for it.
-  if (reason != StopReason::kCatalogRestored)
-    transition.EditRecording(EditType::kStop, time).stop_reason = reason;
+  if (reason != StopReason::kCatalogRestored) {
+    RecordingEdit& stop = transition.EditRecording(EditType::kStop, time);
+    stop.stop_reason = reason;
+    if (transition.head.recording->IsBound()) stop.speech_edges = transition.head.recording->speech_edges;
+  }
   AddRecordingEvent(transition, CallEventType::kRecordingStopped).stop_reason = reason;
   transition.changes.result.recording_id = transition.head.recording->id;
   transition.head.recording.reset();
@@ -138,7 +143,9 @@ Status Apply(Transition& transition, const BeginRecording& command) {
     return Error{ErrorCode::kConflict, "the participant who requested this start is no longer in the call"};
   if (command.absence) StopActiveRecording(transition, command.absence->reason, command.absence->empty_time);
   if (!head.recording) {
-    head.recording = {.id = command.recording_id, .sequence = transition.TakeSequence()};
+    head.recording = {.id = command.recording_id,
+                      .sequence = transition.TakeSequence(),
+                      .speech_edges = command.speech_edges};
     transition.EditRecording(EditType::kCreate, transition.now);
     AddRecordingEvent(transition, CallEventType::kRecordingStarted);
   }

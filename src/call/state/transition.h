@@ -99,6 +99,11 @@ void RestartMeter(Transition& transition, WallTime start_time);
 // After a restore or a long outage: it is unknown for how long the meeting has continued.
 void SkipUnknownUsage(Transition& transition);
 
+// speech_edge_commands.cc
+Status Apply(Transition& transition, const UpdateSpeechEdges& command);
+// The call must have a recording.
+void MarkLostSpeech(Transition& transition, const LostSpeech& speech);
+
 // takeover_commands.cc
 Status Apply(Transition& transition, const InheritCall& command);
 

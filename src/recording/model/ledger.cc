@@ -131,8 +131,8 @@ std::optional<uint32_t> RecordingRecord::FindLedgerNumber(uint64_t segment_index
 
 RecordingState RecordingRecord::GetState() const {
   if (!stop_time) return RecordingState::kRecording;
-  return std::ranges::all_of(ledgers, &Ledger::IsClosed) ? RecordingState::kStopped
-                                                         : RecordingState::kStopping;
+  return pending_edges.empty() && std::ranges::all_of(ledgers, &Ledger::IsClosed) ? RecordingState::kStopped
+                                                                                  : RecordingState::kStopping;
 }
 
 void RecordingRecord::UpdateStorageNodes() {
@@ -165,6 +165,7 @@ bool RecordingRecord::SetStopTime(WallTime time, StopReason reason) {
 void RecordingRecord::MarkDeleted(WallTime time) {
   deletion_time = time;
   ledgers.clear();
+  pending_edges.clear();
   if (!upload) return;
   upload->bucket_urls = upload->ListBucketUrls();
   upload->copy.reset();
@@ -201,33 +202,26 @@ WallTime RecordingRecord::GetLostSpeechLimit() const {
 }
 
 bool RecordingRecord::MarkLostSpeech(const LostSpeech& speech) {
-  // The recovery of an edge's ledger can precede the takeover of its call by this long.
-  constexpr TimeDelta kMaxRecoveryLead = 5s;
-  WallTime open_time = speech.start_time.value_or(video_start_time.value_or(start_time));
+  // The two times are in the wrong order after a backward step of the clock.
+  WallTime open_time = std::min(speech.start_time, speech.end_time);
   for (const Ledger& ledger : ledgers) {
-    if (!ledger.IsTrack() ||
-        (speech.edge_node ? ledger.writer != speech.edge_node : ledger.open_time >= speech.end_time))
-      continue;
-    // The reports of a live edge can arrive out of order.
-    if (speech.is_edge_alive && ledger.open_time > speech.end_time) continue;
-    if (!ledger.end_time) return false;
+    if (!ledger.IsTrack() || ledger.writer != speech.edge_node.value_or(NodeIdentity())) continue;
+    // An edge opens a ledger at its first packet. A marker shows nothing about the time before it.
+    if ((speech.is_edge_alive || ledger.writer_sequence == 0) && ledger.open_time > open_time) continue;
+    // The ledger's recovery marks the loss.
+    if (!ledger.end_time && !speech.is_edge_alive) return false;
+    if (!ledger.end_time) continue;
     const WallTime end_time(ledger.end_time->time_since_epoch());
-    const bool is_same_failure =
-        speech.is_edge_alive
-            ? end_time >= speech.end_time
-            : speech.edge_node || end_time - kSpeakerResumeDuration + kMaxRecoveryLead >= speech.end_time;
-    if ((ledger.HasFailed() && is_same_failure) || ledger.open_time == speech.start_time) return false;
-    // An unknown edge may have had speech while another still had a ledger.
-    if (speech.edge_node) open_time = std::max(open_time, end_time);
+    if (end_time >= speech.end_time) return false;
+    open_time = std::max(open_time, end_time);
   }
-  if (deletion_time || open_time > speech.end_time ||
-      open_time >= (speech.is_edge_alive ? GetLostSpeechLimit()
-                                         : std::min(speech.end_time, stop_time.value_or(WallTime::max()))))
+  if (deletion_time ||
+      open_time >= (speech.is_edge_alive ? GetLostSpeechLimit() : stop_time.value_or(WallTime::max())))
     return false;
   ledgers.push_back({.epoch = kTrackEpoch,
                      .state = LedgerState::kRecovered,
                      .writer = speech.edge_node.value_or(NodeIdentity()),
-                     .open_time = std::max(open_time, start_time),
+                     .open_time = std::max(open_time, meeting_time.value_or(start_time)),
                      .end_time = ToCaptureTime(speech.end_time + kSpeakerResumeDuration),
                      .has_separate_audio = true});
   return true;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <set>
 #include <vector>
@@ -148,11 +149,15 @@ struct UploadState {
 // Speech that an edge may have received before it failed.
 struct LostSpeech {
   std::optional<NodeIdentity> edge_node;  // Absent if it is unknown.
-  std::optional<WallTime> start_time;     // Likewise.
+  WallTime start_time;
   WallTime end_time;
   // A remote edge has reported it, and can lose speech again.
   bool is_edge_alive = false;
 };
+
+// Edges that have not confirmed their speech, each with a time before which all of it is in a ledger or
+// marker.
+using SpeechEdges = std::map<NodeIdentity, WallTime>;
 
 // The value of a recording's metadata key.
 struct RecordingRecord {
@@ -188,6 +193,8 @@ struct RecordingRecord {
   std::optional<WallTime> request_time;
   // The recording in a lost cell that this one continues. `start_time` is then the time of that loss.
   std::optional<RecordingId> continued_id;
+  // The stop moves them here from the call's state. The recording is not stopped until none is left.
+  SpeechEdges pending_edges;
   Bytes unknown_fields;
 
   LedgerId GetLedgerId(const RecordingId& recording_id, uint32_t number) const {
@@ -204,6 +211,11 @@ struct RecordingRecord {
   uint64_t GetFirstSegmentIndex(uint32_t number) const;
   std::optional<uint32_t> FindLedgerNumber(uint64_t segment_index) const;
   RecordingState GetState() const;
+  // A pending edge finishes its own ledger, and one of another cell may still be sending speech.
+  bool MayFinishLedger(const Ledger& ledger) const {
+    return stop_time && (!ledger.IsTrack() || pending_edges.empty() ||
+                         (pending_edges.size() == 1 && pending_edges.contains(ledger.writer)));
+  }
   void UpdateStorageNodes();
   uint64_t CountSealedSegments() const;
   // Does nothing if the recording is stopped already. Returns true if it was active.
@@ -228,7 +240,7 @@ struct RecordingRecord {
   RONDE_SERIALIZE(start_time, stop_time, deletion_time, ledgers, storage_nodes, video_start_time, stop_reason,
                   cluster_generation, pending_start_time, meeting_time, pending_stop, save_fault, trim_count,
                   lost_segment_count, has_failed_repair, upload, meeting_change_count, request_time,
-                  continued_id)
+                  continued_id, pending_edges)
 };
 
 // Returns the sorted IDs of `replicas`.

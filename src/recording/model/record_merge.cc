@@ -101,7 +101,14 @@ bool MergeStop(const RecordingRecord& copy, RecordingRecord& record) {
   if (!copy.stop_time) return false;
   if (record.stop_reason == StopReason::kCatalogRestored && copy.stop_reason != record.stop_reason)
     record.stop_time.reset();
-  return record.SetStopTime(*copy.stop_time, copy.stop_reason);
+  if (record.SetStopTime(*copy.stop_time, copy.stop_reason)) {
+    record.pending_edges = copy.pending_edges;
+    return true;
+  }
+  // After the stop, edges are only removed.
+  return copy.stop_reason == record.stop_reason &&
+         std::erase_if(record.pending_edges,
+                       [&](const auto& entry) { return !copy.pending_edges.contains(entry.first); }) > 0;
 }
 
 }  // namespace

@@ -8,6 +8,7 @@
 #include "recording/model/messages.h"
 #include "recording/model/orphaned_call.h"
 #include "recording/repair/ledger_recovery.h"
+#include "recording/repair/pending_edges.h"
 
 namespace ronde {
 namespace {
@@ -62,6 +63,11 @@ Task<Result<RecordingRecord>> ReadSavedRecord(RecordingContext& context, Recordi
 }
 
 Task<Result<RecordingRecord>> ExtendToSavedSegments(RecordingContext& context, StoredRecording recording) {
+  if (!recording.record.pending_edges.empty()) {
+    Result<StoredRecording> confirmed = co_await ConfirmPendingEdges(context, recording);
+    // The ledgers are readable while the metadata store refuses writes.
+    if (confirmed) recording = std::move(*confirmed);
+  }
   if (std::ranges::none_of(recording.record.ledgers, std::bind_front(NeedsRecovery, std::cref(context)))) {
     std::ignore = co_await AddAnnouncedFault(context, recording);
     co_return std::move(recording.record);
@@ -77,7 +83,7 @@ Task<Result<RecordingRecord>> ExtendToSavedSegments(RecordingContext& context, S
     const LedgerId ledger_id = stored->record.GetLedgerId(recording_id, number);
     if (ledger.state == LedgerState::kOpen) {
       const QueryWriterRequest request{ledger.writer, ledger.writer_sequence,
-                                       stored->record.stop_time.has_value()};
+                                       stored->record.MayFinishLedger(ledger)};
       const Result<uint32_t> saved_count = co_await QueryWriter(context, request);
       if (saved_count) {
         saved_counts[ledger_id] = *saved_count;

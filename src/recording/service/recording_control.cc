@@ -21,7 +21,9 @@ constexpr BackoffPolicy kStopRetryPolicy = {.initial_delay = 200ms, .max_delay =
 Task<Status> WaitForWriters(RecordingContext& context, RecordingRecord record, TimeDelta timeout) {
   std::vector<Task<Status>> calls;
   for (const Ledger& ledger : record.ledgers) {
-    if (ledger.state != LedgerState::kOpen || context.membership.IsRevoked(ledger.writer)) continue;
+    if (ledger.state != LedgerState::kOpen || context.membership.IsRevoked(ledger.writer) ||
+        !record.MayFinishLedger(ledger))
+      continue;
     calls.push_back(context.CallNode(ledger.writer.id,
                                      FinishWriterRequest{ledger.writer, ledger.writer_sequence}, timeout));
   }
@@ -47,7 +49,10 @@ Task<Result<RecordingSummary>> WaitForStop(RecordingContext& context, RecordingI
     std::ignore = co_await WaitForWriters(context, record,
                                           std::min(kWriterTimeout, deadline - context.scheduler.GetNow()));
     Result<RecordingRecord> saved_record = co_await ReadSavedRecord(context, recording_id);
+    const bool had_pending_edges = !record.pending_edges.empty();
     if (saved_record) record = std::move(*saved_record);
+    // The track ledgers can be finished now.
+    if (had_pending_edges && record.pending_edges.empty()) continue;
     if (record.GetState() != RecordingState::kStopped)
       co_await SleepFor(context.scheduler, backoff.TakeDelay(context.scheduler));
   }

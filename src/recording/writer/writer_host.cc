@@ -98,6 +98,12 @@ std::unique_ptr<SpeechSink> WriterHost::CreateSpeechSink() {
                                          std::bind_front(&WriterHost::StartWriter, this));
 }
 
+bool WriterHost::HasUncommittedLedger(const RecordingId& recording_id) const {
+  return std::ranges::any_of(writers_, [&](const auto& entry) {
+    return entry.second.writer->IsOpening() && entry.second.recording_id == recording_id;
+  });
+}
+
 Task<Status> WriterHost::AdoptTail(StoredRecording recording) {
   const auto number = *recording.record.FindLastCompositeNumber();
   const bool has_tail = co_await HasUnsavedTail(context_, recording, number);
@@ -118,8 +124,8 @@ Task<Status> WriterHost::AdoptTail(StoredRecording recording) {
 std::shared_ptr<RecordingWriter> WriterHost::StartWriter(RecordingWriter::Config config) {
   const uint64_t sequence = config.sequence = ++last_sequence_;
   config.schedule_check = std::bind_front(schedule_check_, config.recording_id);
-  auto writer = std::make_shared<RecordingWriter>(context_, std::move(config));
-  writers_.emplace(sequence, Entry{writer});
+  auto writer = std::make_shared<RecordingWriter>(context_, config);
+  writers_.emplace(sequence, Entry{config.recording_id, writer});
   if (!status_timer_.IsRunning()) status_timer_.StartPeriodic(kStatusCheckInterval);
   tasks_.AddTask(writer->WriteLedger(), [this, sequence](const Status& status) {
     if (!status && status.GetError().code == ErrorCode::kStaleEpoch) {

@@ -22,10 +22,12 @@ class WriterHost {
                                               std::function<void()> request_keyframe);
   // The sink must not outlive this object.
   std::unique_ptr<SpeechSink> CreateSpeechSink();
+  bool HasUncommittedLedger(const RecordingId& recording_id) const;
   size_t GetWriterCount() const { return writers_.size(); }
 
  private:
   struct Entry {
+    RecordingId recording_id;
     std::shared_ptr<RecordingWriter> writer;
     std::vector<std::function<void(Status)>> end_callbacks;
     std::optional<SaveFault> reported_fault;

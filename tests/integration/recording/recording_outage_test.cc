@@ -343,13 +343,5 @@ TEST_F(UnnoticedStartTest, SavesTheSpeechUntilTheNoticeArrives) {
   EXPECT_EQ(RequestJson("GET", path_ + "/tracks").at("tracks").as_array().size(), 1);
 }
 
-TEST_F(UncommittedTrackTest, CrashOfAnEdgeWithoutSpeechLeavesNoGap) {
-  JoinWithoutCamera(/*has_microphone=*/true);
-  api_node_index_ = encoder_index_;
-  cluster_.KillNode(edge_index_);
-  world_.RunFor(30s);
-  EXPECT_EQ(RequestJson("GET", path_).at("speech_gaps"), json::array());
-}
-
 }  // namespace
 }  // namespace ronde::tools

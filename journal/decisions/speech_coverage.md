@@ -1,0 +1,25 @@
+# Completeness needs proof
+
+**Problem.** In 0.3.0 a recording was complete unless a controller noticed a failed edge and wrote a marker. That notice lived in one node's memory, and a successor inferred it
+from the sessions 0.8 s after the takeover. Model testers cancelled it with a stop, an end, a reload, a leave and a quick restart (MEET-10, MEET-11), and found failures that it never noticed (READ-4).
+Each lost 6 to 8 s of heard speech with `health: ok`. A stop also answered `stopped` before an edge had committed its ledger (MEET-7).
+
+**Decision.** The call's head lists each edge that can have speech, until the edge confirms. The stop moves that list to the recording's record. `docs/develop/speech-coverage.md` has the protocol.
+
+## Options
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Where is the list while the recording is active? | In the head, which a join rewrites anyway | In the recording's record: each entry would cost a read, a write that conflicts with the ledgers' writers, and three disk copies. |
+| Open a ledger for each declared microphone instead? | No | It solves the unmute, but not a start that the edge has not seen or a resume in an outage, so the list is still needed. It also costs three syncs per 2 s for each muted edge. |
+| Does a muted microphone count? | Yes | Otherwise READ-4 stays: a report of the unmute can be lost with the node. |
+| What does the crash of a muted edge report? | An ordinary gap, and `incomplete` | The design proposed a reason `unconfirmed` that leaves `health` at `ok`. READ-4 would then lose heard speech in a recording that is `ok`. |
+| How does a join list its edge? | The join request tells the controller, and a due command precedes it in the same transaction. | A field of `JoinCall`: the resume needs the due command anyway. |
+| An entry of an edge that has dropped the call | The controller probes it, and the edge sends an ordinary report. | A second confirmation protocol |
+| A live edge that does not answer the stop | The recording stays `stopping`, as with an open ledger. Only an edge of another cell times out. | A marker after 5 s: a slow etcd would make complete recordings `incomplete`. |
+
+## Wrong guesses
+
+- **The head's time is enough for a marker.** It is the edge's join, so the gap of an automatic stop began 6 s early in a test, and would begin hours early in a long meeting. Each stop is now preceded by a command with the controller's current times, in the same transaction.
+- **Removing the last entry at once is harmless.** Until the meeting's absence is committed, 5 s later, a lost participant can resume on any node without etcd, and nothing would be listed. The last entries now stay until then.
+- **A failed edge always needs a write of the record.** Most have an open ledger, whose recovery marks them. Such an edit is now dropped from the transaction, so it cannot conflict with that recovery.

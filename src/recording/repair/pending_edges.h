@@ -1,0 +1,11 @@
+#pragma once
+
+#include "recording/catalog/recording_context.h"
+
+namespace ronde {
+
+// Asks each of the `pending_edges` of `recording` once. One transaction then removes those that have
+// confirmed their speech, and replaces those that have failed by markers. Returns the record after that.
+Task<Result<StoredRecording>> ConfirmPendingEdges(RecordingContext& context, StoredRecording recording);
+
+}  // namespace ronde
