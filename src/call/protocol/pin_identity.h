@@ -1,7 +1,7 @@
 #pragma once
 
 // A PIN proves no identity, so each call of its holder has a new one, "sip-<participant ID>". The ID's low
-// bits are a keyed hash of the caller and the call, by which a removal recognises the caller's later calls.
+// bits are a keyed hash of the caller, by which a removal recognises the caller's later calls.
 
 #include <optional>
 #include <string>

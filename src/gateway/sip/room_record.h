@@ -4,12 +4,10 @@
 
 #include "call/edge/admission.h"
 #include "call/protocol/call_settings.h"
-#include "call/protocol/pin_identity.h"
 #include "gateway/sip/camera_clock.h"
 #include "media/model/composite_time.h"
 #include "rtc/bfcp/floor_session.h"
 #include "rtc/sip/rtp_channel.h"
-#include "rtc/sip/sip_credentials.h"
 #include "rtc/sip/sip_dialog.h"
 
 namespace ronde {
@@ -69,16 +67,7 @@ struct RoomRecord {
   std::optional<Forwarding> forwarding;
   // Not serialized. Those of the claimed session, which a move passes on.
   JoinCredentials credentials;
-  // Not serialized. Who has called, if it came with a PIN.
-  std::string caller;
 
-  // Call it again when the call's ID becomes known.
-  void AssignPinIdentity(const KeyRing& token_key) {
-    Participant& participant = admission.participant;
-    participant.id = CreatePinParticipantId(participant.id,
-                                            ComputeCallerHash(admission.call_id + " " + caller, token_key));
-    participant.identity = FormatPinIdentity(participant.id);
-  }
   ParticipantId GetId() const { return admission.participant.id; }
   size_t CountPortPairs() const {
     return floor.conference_id != 0 ? kSipStreamKinds.size() : kMainStreamKinds.size();

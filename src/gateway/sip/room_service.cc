@@ -4,6 +4,7 @@
 
 #include "base/crypto/hmac.h"
 #include "base/hash.h"
+#include "call/protocol/pin_identity.h"
 #include "cluster/membership/cluster_clock.h"
 #include "gateway/sip/room_responses.h"
 #include "rtc/sdp/sdp_document.h"
@@ -184,8 +185,10 @@ std::optional<SipMessage> RoomService::AdmitInvite(const SipMessage& invite, con
     // The callers of a trunk who withhold their numbers all have the same From URI.
     const std::optional<std::string> caller =
         FindAssertedCaller(invite, peer.address, context_.network.trunks);
-    record.caller = caller.value_or(fmt::format("{} {}", GetClientKey(origin), invite.from.uri));
-    record.AssignPinIdentity(token_key_);
+    const std::string name = caller.value_or(fmt::format("{} {}", GetClientKey(origin), invite.from.uri));
+    Participant& participant = record.admission.participant;
+    participant.id = CreatePinParticipantId(participant.id, ComputeCallerHash(name, token_key_));
+    participant.identity = FormatPinIdentity(participant.id);
   }
   JoinCredentials credentials;
   if (!claims->identity.empty()) {

@@ -293,7 +293,6 @@ void RoomSession::FinishEntry(const Result<PinGrant>& grant) {
   if (state_ == State::kEnded) return;
   credentials_.pin_hashes = ComputePinHashes(media_.GetEnteredPin(), context_.token_key);
   record_.admission.call_id = grant->call_id;
-  record_.AssignPinIdentity(context_.token_key);
   ApplyRole(grant->role, record_.admission.participant);
   record_.admission.participant.join_time = context_.scheduler.GetWallTime();
   CommitJoinAfterPorts(media_.GetConnection().RetainPorts(), context_.scheduler.GetNow() + kCommitTimeout);

@@ -318,19 +318,27 @@ TEST_F(SipEntryTest, RemovalOfACallerWhoHasHungUpRefusesEachUsedPinAndNoNewOne) 
   EXPECT_TRUE(is_admitted(IssuePin()));
 }
 
-TEST_F(SipEntryTest, IdentityOfACallerDependsOnTheKeyAndTheCall) {
+TEST_F(SipEntryTest, IdOfACallerHasAKeyedHashAndIsFinalAtTheEntryScreen) {
   ScriptedRoom& gateway = AddRoom();
   cluster_.GetRoomNetwork(1).trunks = {{gateway.host.GetAddress(0)}};
-  const auto get_caller_hash = [&](const CallId& call_id) {
-    const SipMessage answer = gateway.Dial(
-        1, call_id, [](SipMessage& invite) { invite.AddHeader("P-Asserted-Identity", "<tel:+15550100>"); });
+  const auto get_caller_hash = [&] {
+    const std::string uri = fmt::format("sip:*{}@node", IssuePin());
+    const SipMessage answer = gateway.Dial(1, "call", [&](SipMessage& invite) {
+      invite.request_uri.text = uri;
+      invite.AddHeader("P-Asserted-Identity", "<tel:+15550100>");
+    });
+    world_.RunFor(1s);
+    const std::string identity = fmt::format("sip-{}", answer.FindHeader(kParticipantIdHeader));
+    EXPECT_THAT(json::serialize(RequestJson("GET", "/v1/calls/call/participants")), HasSubstr(identity));
     gateway.SendRequest(gateway.CreateRequest("BYE"));
-    return ReadCallerHash(fmt::format("sip-{}", answer.FindHeader(kParticipantIdHeader))).value();
+    return ReadCallerHash(identity).value();
   };
-  const uint32_t hash = get_caller_hash("call");
-  EXPECT_EQ(get_caller_hash("call"), hash);
-  EXPECT_NE(get_caller_hash("other"), hash);
-  EXPECT_NE(ComputeCallerHash("call +15550100", "key"), ComputeCallerHash("call +15550100", "another key"));
+  const uint32_t hash = get_caller_hash();
+  EXPECT_EQ(get_caller_hash(), hash);
+  ClusterKeys keys = cluster_.GetEndpoints().keys;
+  keys.token_key.assign(keys.token_key.size(), 'k');
+  cluster_.ReplaceKeys(keys);
+  EXPECT_NE(get_caller_hash(), hash);
 }
 
 TEST_F(SipEntryTest, RoleOfAPinDecidesWhoWaitsAndWhoSpeaks) {
