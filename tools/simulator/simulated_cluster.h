@@ -70,6 +70,8 @@ class SimulatedCluster : public ClusterDriver {
 
   // Makes each cell a cluster of its own. Call it before the world runs.
   void RemoveCellSettings();
+  // For the nodes that start from now on.
+  void RemoveWebhook() { create_webhook_transport_ = nullptr; }
   // Gives the cell's nodes and monitors their settings back, for their next starts.
   void AddCellSettings(int cell_index);
 
@@ -135,7 +137,7 @@ class SimulatedCluster : public ClusterDriver {
   const WorkloadCluster config_;
   const DeploymentLayout layout_;
   const MediaSample* const sample_;
-  const WebhookTransportFactory create_webhook_transport_;
+  WebhookTransportFactory create_webhook_transport_;
   ClusterEndpoints endpoints_;
   simulation::SimulatedHost& operator_host_;       // Never fails.
   std::vector<simulation::SimulatedHost*> hosts_;  // The nodes, then the control hosts.

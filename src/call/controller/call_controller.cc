@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/hash.h"
 #include "call/controller/audio_feed_registry.h"
 #include "call/controller/state_timeline.h"
 #include "call/protocol/audio_feed_messages.h"
@@ -322,7 +323,8 @@ Status CallController::PublishData(const DataMessage& message) {
   Status status = limiter.AdmitMessage(message, roster_.GetParticipantCount(), context_.scheduler.GetNow());
   if (!status) return status;
   DataDelivery delivery{call_id_, message};
-  delivery.message.sequencer = ToInteger(state_.controller.incarnation);
+  // Nodes of two cells can have the same incarnation.
+  delivery.message.sequencer = ComputeHash(Serialize(state_.controller));
   // The monotonic clock keeps the numbers increasing across the controllers that this incarnation runs.
   data_sequence_number_ =
       std::max<uint64_t>(data_sequence_number_ + 1, context_.scheduler.GetNow().time_since_epoch().count());
@@ -518,6 +520,7 @@ RenditionDemand CallController::ComputeDemand(const CallState& state) const {
                          .keeps_writer = coordinator_.MayMeetingResume(),
                          .suspended_writer = coordinator_.GetRecordingMonitor().FindSuspendedWriter()};
   demand.generation_offset = state.generation_offset;
+  if (const CallRecord* record = coordinator_.FindRecord()) demand.head_id = record->head.id;
   demand.participant_count = roster_.GetListedCount();
   for (const auto& [node, edge] : edges_) {
     demand.keys.insert(edge.demanded_renditions.begin(), edge.demanded_renditions.end());

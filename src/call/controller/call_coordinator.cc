@@ -23,7 +23,6 @@ std::optional<CallCommand> ConvertToDialCommand(const CommandRequest::Action& ac
   return std::nullopt;
 }
 
-// A request of the API has an ID, so that its answer waits for the copy in another cell.
 std::optional<CallCommand> ConvertToLiveStreamCommand(const CommandRequest& request) {
   if (const auto* begin = std::get_if<BeginLiveStream>(&request.action))
     return CallCommand{*begin, request.id};
@@ -288,7 +287,8 @@ void CallCoordinator::HandleCommand(const CommandRequest& request, std::optional
                               [this, callback = std::move(callback)](const Result<CommandResult>& result) {
                                 if (!result) return callback(result.GetError());
                                 callback(CreateResponse(*FindRecord(), *result));
-                              }});
+                              },
+                              MetadataPriority::kNormal, /*needs_copy=*/true});
   }
   if (std::holds_alternative<Barrier>(request.action))
     return AddCommand(

@@ -133,7 +133,7 @@ void RenditionSet::UpdateSpecification(const RenditionKey& key, const RenditionD
        is_recorded ? demand.recording_id : std::nullopt,
        is_recorded ? demand.audio_locations : std::vector<StreamLocation>(), demand.preferred_node,
        demand.audience_size, demand.keeps_writer, is_recorded ? demand.suspended_writer : std::nullopt,
-       demand.generation_offset});
+       demand.generation_offset, demand.head_id});
 }
 
 void RenditionSet::HandleNodeRevoked(NodeIdentity node) {

@@ -32,6 +32,7 @@ struct RenditionDemand {
   // The node that may still have the recording's writer from before the meeting was lost.
   std::optional<NodeIdentity> suspended_writer;
   uint32_t generation_offset = 0;
+  std::optional<uint64_t> head_id;
   size_t participant_count = 0;  // As participants are told it.
   SlotAllowance slot_allowance;
   bool is_streamed = false;

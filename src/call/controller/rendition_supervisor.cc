@@ -269,7 +269,8 @@ StartRenditionRequest RenditionSupervisor::CreateRequest() const {
           .failed_location =
               location_ && context_.membership.IsRevoked(location_->origin) ? location_ : std::nullopt,
           .keeps_writer = specification_->keeps_writer,
-          .generation_offset = specification_->generation_offset};
+          .generation_offset = specification_->generation_offset,
+          .head_id = specification_->head_id};
 }
 
 void RenditionSupervisor::HandleResponse(const Result<StartRenditionResponse>& response) {
@@ -310,6 +311,7 @@ void RenditionSupervisor::SetLocation(const StreamLocation& location) {
   spdlog::info("rendition placed call_id={} key={} node_id={} epoch={} is_failover={}", call_id_,
                key_.ToString(), ToInteger(location.origin.id), ToInteger(location.epoch), is_failover_);
   location_ = location;
+  if (specification_ && specification_->head_id) location_->head_id = specification_->head_id;
   successor_.reset();
   handover_guard_.CancelCallbacks();
   failover_time_.reset();

@@ -25,6 +25,7 @@ struct RenditionSpecification {
   bool keeps_writer = false;
   std::optional<NodeIdentity> suspended_writer;  // Absent without a recording.
   uint32_t generation_offset = 0;
+  std::optional<uint64_t> head_id;
 };
 
 // Keeps one rendition running somewhere in the cluster: admits and places it, refreshes it, moves it when

@@ -16,6 +16,7 @@ Status Apply(Transition& transition, const ClaimCall& command) {
   const NodeIdentity predecessor = std::exchange(head.controller, command.controller);
   const bool is_restored = head.sequence != 0 && GetGeneration(predecessor.incarnation) <
                                                      GetGeneration(head.controller.incarnation);
+  if (head.sequence == 0) head.id = command.min_sequence;
   head.sequence = std::max(head.sequence + 1, command.min_sequence);
   head.is_metered = command.is_metered;
   if (is_restored) {

@@ -14,6 +14,8 @@ constexpr TimeDelta kRetryDelay = 20ms;
 constexpr TimeDelta kMaxChangeDelay = 340ms;
 // Likewise for a copy that nothing waits for.
 constexpr TimeDelta kReleaseDelay = 2s;
+// Spreads the comparisons of the many calls that a zone's loss moves.
+constexpr TimeDelta kMaxComparisonDelay = 1s;
 
 }  // namespace
 
@@ -27,12 +29,23 @@ CallCopier::CallCopier(Scheduler& scheduler, HomeClaimer& home, CallId call_id, 
       tasks_(scheduler) {}
 
 void CallCopier::HandleRead() {
+  DiscardPendingValues();
+  // The copy of a head that is about to be deleted must not be written again.
+  if (home_.GetLease().FindProtection() == nullptr ||
+      (!record_.head.IsActive() && record_.head.expiry_time < scheduler_.GetWallTime() + kReleaseDelay))
+    return;
+  needed_sequence_ = record_.head.sequence;
+  comparison_timer_.StartNoLaterThan(scheduler_.GetNow() +
+                                     TimeDelta(scheduler_.GenerateRandom() % kMaxComparisonDelay.count()));
+}
+
+void CallCopier::DiscardPendingValues() {
   is_pending_complete_ = false;
   pending_values_.clear();
 }
 
 void CallCopier::HandleCommit(const std::vector<MetadataWrite>& writes, bool needs_copy) {
-  if (home_.GetLease().FindProtection() == nullptr) return HandleRead();
+  if (home_.GetLease().FindProtection() == nullptr) return DiscardPendingValues();
   for (const MetadataWrite& write : writes) {
     if (!IsCopiedKey(call_id_, write.key)) continue;
     needs_copy = true;
@@ -57,6 +70,7 @@ void CallCopier::WaitForCopy(Timestamp deadline, std::function<void(Status)> cal
 }
 
 void CallCopier::WaitBriefly(std::function<void(Status)> callback) {
+  if (!is_copying_) StartCopy();
   if (!is_copying_) return callback(kOk);
   AddWaiter({needed_sequence_, *silence_time_ + kBriefWait, std::nullopt, std::move(callback)});
 }
@@ -107,7 +121,7 @@ void CallCopier::StartCopy() {
       StartCopy();
       return ServeWaiters();
     }
-    HandleRead();
+    DiscardPendingValues();
     // One failure can be a pause of this node.
     if (is_retry && scheduler_.GetNow() - *silence_time_ >= kReleaseDelay)
       home_.GetLease().RequestRelease(status.GetError().message);
@@ -140,7 +154,7 @@ Task<Status> CallCopier::WriteCopy(CellProtection protection) {
     if (stored->cell == copy.cell && stored->term == copy.term &&
         stored->head.sequence >= copy.head.sequence) {
       // A later controller's copy is no base for this store's next changes.
-      if (stored->head.sequence > copy.head.sequence) HandleRead();
+      if (stored->head.sequence > copy.head.sequence) DiscardPendingValues();
       copied_term_ = copy.term;
       copied_sequence_ = copy.head.sequence;
       co_return kOk;
@@ -173,7 +187,7 @@ Task<Status> CallCopier::DeleteCopy() {
   const CellProtection* protection = home_.GetLease().FindProtection();
   if (protection == nullptr) co_return kOk;
   if (is_copying_) co_return Error{ErrorCode::kUnavailable, "the call is being copied"};
-  HandleRead();
+  DiscardPendingValues();
   needed_sequence_ = copied_sequence_ = 0;
   const CallKeySet::Executor execute = CreateExecutor(*protection);
   const std::function<bool(const CallCopy&)> is_obsolete =

@@ -14,7 +14,8 @@ class CallCopier {
   // The references must outlive this object. `record` is the committed state.
   CallCopier(Scheduler& scheduler, HomeClaimer& home, CallId call_id, const CallRecord& record);
 
-  // The record was read, so it may have changes that another store has committed.
+  // The record was read, so it may have commits that nobody has copied: those of a failed controller, or one
+  // whose response was lost. The copy is compared with it soon.
   void HandleRead();
   // The record has the result of `writes`. A change of the head alone is copied only with `needs_copy`, or
   // with the next one.
@@ -33,7 +34,7 @@ class CallCopier {
 
   // Whether no takeover can lose the commit with `sequence`.
   bool IsCopied(uint64_t sequence) const;
-  bool IsIdle() const { return waiters_.empty() && !is_copying_; }
+  bool IsIdle() const { return waiters_.empty() && !is_copying_ && !comparison_timer_.IsRunning(); }
 
  private:
   struct Waiter {
@@ -44,6 +45,7 @@ class CallCopier {
     std::function<void(Status)> callback;
   };
 
+  void DiscardPendingValues();
   void AddWaiter(Waiter waiter);
   void ServeWaiters();
   void StartCopy();
@@ -68,6 +70,9 @@ class CallCopier {
   std::list<Waiter> waiters_;
   Timer copy_timer_;
   Timer waiter_timer_;
+  Timer comparison_timer_{scheduler_, [this] {
+                            if (!is_copying_) StartCopy();
+                          }};
   TaskSet tasks_;
 };
 

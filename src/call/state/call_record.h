@@ -249,6 +249,9 @@ struct CallHead {
   // While the call writes much: all changes since the settings' key was written. It applies to each version
   // from its base on, since another cell's copy of that key can be newer.
   std::optional<SettingsPatch> settings_patch;
+  // Its first sequence number, which tells it from the call's earlier heads. Absent in a head of release
+  // 0.3.0.
+  std::optional<uint64_t> id;
   Bytes unknown_fields;
 
   // An active call has a timeout pending, so it needs a controller although no edge may report it.
@@ -260,7 +263,7 @@ struct CallHead {
   RONDE_SERIALIZE(controller, sequence, settings_version, meeting_number, end_sequence, presence_time,
                   recording, stop_request_time, recent_results, expiry_time, closed_sessions, room_filter,
                   credentials, pending_dial_count, recent_leavers, generation_offset, is_metered, meter,
-                  active_stream_count, first_held_sequence, dropped_results, settings_patch)
+                  active_stream_count, first_held_sequence, dropped_results, settings_patch, id)
 };
 
 class CallRecord {

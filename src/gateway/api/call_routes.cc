@@ -11,6 +11,7 @@
 #include "call/protocol/audio_feed_messages.h"
 #include "call/protocol/control_plane_error.h"
 #include "call/protocol/controller_link.h"
+#include "cluster/cells/call_directory.h"
 #include "gateway/api/call_json.h"
 #include "gateway/api/data_request.h"
 #include "gateway/api/explanation_json.h"
@@ -246,10 +247,11 @@ CallRoutes::Response CallRoutes::RequestRecordingStop(ApiRequest request) {
   if (!summary && summary.GetError().code == ErrorCode::kUnavailable)
     co_return MakeControlPlaneError(summary.GetError().message);
   if (!summary) co_return summary.GetError();
-  if (!summary->stop_time) {
+  // A stop that is committed may not have reached the partner cell, so its repetition waits for that too.
+  if (!summary->stop_time || context_.membership.GetRemoteNodes() != nullptr) {
     const CommandRequest::Action stop = RecordingStopRequest{recording_id};
     const Result<CommandResponse> response = co_await ExecuteCommand(context_, summary->call_id, stop);
-    if (!response) co_return response.GetError();
+    if (!response && !(summary->stop_time && IsWrongHome(response.GetError()))) co_return response.GetError();
   }
   Channel<Result<RecordingSummary>> stops;
   recording_service_.WaitForStop(recording_id, stops.CreateCallback());

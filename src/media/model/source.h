@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <tuple>
 #include <vector>
 
 #include "media/model/frame.h"
@@ -39,9 +40,15 @@ struct StreamLocation {
   StreamId stream_id{};
   NodeIdentity origin;
   Epoch epoch{};
+  // Of a rendition, if it is known: the `CallHead::id` of its call. Epochs are revisions of the home's etcd,
+  // so those of two heads are not comparable. It is no part of the location's value.
+  std::optional<uint64_t> head_id;
 
-  auto operator<=>(const StreamLocation&) const = default;
-  RONDE_SERIALIZE(stream_id, origin, epoch)
+  bool operator==(const StreamLocation& other) const { return (*this <=> other) == 0; }
+  std::strong_ordering operator<=>(const StreamLocation& other) const {
+    return std::tie(stream_id, origin, epoch) <=> std::tie(other.stream_id, other.origin, other.epoch);
+  }
+  RONDE_SERIALIZE(stream_id, origin, epoch, head_id)
 };
 
 struct VideoFormat {

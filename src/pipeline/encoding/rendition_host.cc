@@ -365,7 +365,7 @@ void RenditionHost::CompleteStart(const RenditionId& id, const Result<Ownership>
   // showed.
   if (id.key.IsComposite() && !rendition.continues_predecessor) rendition.producer.reset();
   if (!rendition.producer) CreateProducer(id);
-  rendition.output->StartWriting(ownership->epoch);
+  rendition.output->StartWriting(ownership->epoch, rendition.request.head_id);
   rendition.ApplyRequest();
   // The requester may no longer be the call's controller, and its successor asks only once a second.
   if (rendition.predecessor_node)

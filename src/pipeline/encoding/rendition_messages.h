@@ -66,10 +66,11 @@ struct StartRenditionRequest {
   bool keeps_writer = false;
   // Added to the cluster generation in the epoch, for a call that has moved here from a lost cell.
   uint32_t generation_offset = 0;
+  std::optional<uint64_t> head_id;  // See `StreamLocation`.
 
   RONDE_SERIALIZE(call_id, key, admission_class, layout, tiles, overlay, recording_id, audio_locations,
                   version, predecessor, view_version, stopped_epoch, failed_location, is_pinned, may_preempt,
-                  keeps_writer, generation_offset)
+                  keeps_writer, generation_offset, head_id)
 };
 
 // Applies `request` if the node has the writer of its recording, and fails with kNotFound otherwise. It

@@ -37,7 +37,7 @@ Timestamp RenditionOutput::GetEarliestHandoverTime() const {
   return last_keyframe_time_ + (IsForSlowLinks(key_) ? kSlowLinkKeyframeDuration : 0us);
 }
 
-void RenditionOutput::StartWriting(Epoch epoch) {
+void RenditionOutput::StartWriting(Epoch epoch, std::optional<uint64_t> head_id) {
   publication_ = environment_.router.Publish(key_.GetStreamId(call_id_), epoch,
                                              {.on_keyframe_request =
                                                   [this] {
@@ -49,7 +49,8 @@ void RenditionOutput::StartWriting(Epoch epoch) {
                                                   [this](FramePosition position) {
                                                     if (callbacks_.on_position_reported)
                                                       callbacks_.on_position_reported(position);
-                                                  }});
+                                                  }},
+                                             head_id);
 }
 
 void RenditionOutput::SetRecording(const std::optional<std::string>& recording_id, bool keeps_writer) {

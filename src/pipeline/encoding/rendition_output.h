@@ -28,7 +28,7 @@ class RenditionOutput {
   RenditionOutput(const RenditionEnvironment& environment, const CallId& call_id, const RenditionKey& key);
 
   // Call once the node owns the rendition. Until then, the producer only reads its inputs.
-  void StartWriting(Epoch epoch);
+  void StartWriting(Epoch epoch, std::optional<uint64_t> head_id);
   bool IsWriting() const { return publication_ != nullptr; }
   std::optional<FramePosition> GetLastPosition() const { return last_position_; }
 

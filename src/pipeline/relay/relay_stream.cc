@@ -34,6 +34,7 @@ RelayStream::RelayStream(RelayContext& context, StreamId stream_id)
 // Only a frame or a subscriber raises the stream's epoch. A client that reconnects through two nodes at once
 // abandons one publication, which must not fence the other.
 void RelayStream::AddPublisher(const std::shared_ptr<Publisher>& publisher) {
+  if (AdoptHead(publisher->location)) publisher_.reset();
   if (publisher_ && publisher_->location.epoch > publisher->location.epoch) return;
   publisher_ = publisher;
   if (IsCurrent(*publisher)) source_state_ = {};
@@ -107,6 +108,7 @@ void RelayStream::RemoveSubscriber(Subscriber& subscriber) {
 
 void RelayStream::UpdateLocation(const StreamLocation& location) {
   RONDE_CHECK(location.stream_id == stream_id_);
+  AdoptHead(location);
   if (!location_ || (location != *location_ && location.epoch >= location_->epoch)) SetLocation(location);
 }
 
@@ -253,6 +255,16 @@ void RelayStream::HandleTick() {
 
 bool RelayStream::IsExpired() const { return unused_ticks_ >= kUnusedExpiryTicks; }
 
+// Only this node's subscribers and publishers can name another head, since they have it from the call's
+// controller.
+bool RelayStream::AdoptHead(const StreamLocation& location) {
+  if (!location_ || !location.head_id || location.head_id == location_->head_id) return false;
+  location_->head_id = location.head_id;
+  if (location.epoch > location_->epoch || location == *location_) return false;
+  SetLocation(location);
+  return true;
+}
+
 bool RelayStream::AdoptLocation(const StreamLocation& location) {
   if (location_ == location) return true;
   if (location_ &&
@@ -266,7 +278,11 @@ bool RelayStream::AdoptLocation(const StreamLocation& location) {
 // Each location has its own tree: the children learn the new one, and subscribe to its origin.
 void RelayStream::SetLocation(const StreamLocation& location) {
   if (subscriber_count_ > 0) RequestKeyframe();
+  // A frame names no head.
+  const std::optional<uint64_t> head_id =
+      location.head_id || !location_ ? location.head_id : location_->head_id;
   location_ = location;
+  location_->head_id = head_id;
   last_sequence_ = 0;
   source_state_ = publisher_ && IsCurrent(*publisher_) ? publisher_->source_state : SourceState();
   cache_.Clear();

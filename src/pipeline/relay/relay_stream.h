@@ -69,6 +69,8 @@ class RelayStream {
   }
   // Moves to a location that a peer or a publisher names, unless it is stale or disputes the location that
   // the consumers chose. Returns true if it is the stream's location afterwards.
+  // Returns true if `location` has replaced one of an earlier head with a higher or equal epoch.
+  bool AdoptHead(const StreamLocation& location);
   bool AdoptLocation(const StreamLocation& location);
   void SetLocation(const StreamLocation& location);
   Route GetRoute() const;

@@ -198,10 +198,11 @@ StreamRouter::StreamRouter(Scheduler& scheduler, Messenger& messenger, Membershi
 StreamRouter::~StreamRouter() = default;
 
 std::unique_ptr<Publication> StreamRouter::Publish(StreamId stream_id, Epoch epoch,
-                                                   PublicationCallbacks callbacks) {
-  return std::make_unique<PublicationHandle>(implementation_->GetOrCreateStream(stream_id),
-                                             StreamLocation{stream_id, implementation_->GetSelf(), epoch},
-                                             std::move(callbacks));
+                                                   PublicationCallbacks callbacks,
+                                                   std::optional<uint64_t> head_id) {
+  return std::make_unique<PublicationHandle>(
+      implementation_->GetOrCreateStream(stream_id),
+      StreamLocation{stream_id, implementation_->GetSelf(), epoch, head_id}, std::move(callbacks));
 }
 
 std::unique_ptr<Subscription> StreamRouter::Subscribe(const StreamLocation& location,

@@ -96,7 +96,8 @@ class StreamRouter {
 
   // Replaces a publication of the same stream on this node, unless that one has a higher epoch; the
   // superseded handle does nothing from then on.
-  std::unique_ptr<Publication> Publish(StreamId stream_id, Epoch epoch, PublicationCallbacks callbacks);
+  std::unique_ptr<Publication> Publish(StreamId stream_id, Epoch epoch, PublicationCallbacks callbacks,
+                                       std::optional<uint64_t> head_id = {});
   std::unique_ptr<Subscription> Subscribe(const StreamLocation& location, SubscriptionCallbacks callbacks);
   // Tells the stream's previous origin of its new `location`, so that the subscribers follow at once.
   void RedirectSubscribers(NodeId previous_origin, const StreamLocation& location);

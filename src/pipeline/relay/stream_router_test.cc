@@ -209,6 +209,24 @@ TEST(StreamRouterTest, RejectsOlderEpochAfterStreamWasUnused) {
   EXPECT_EQ(second.frames.front()->epoch, Epoch{2});
 }
 
+TEST(StreamRouterTest, AcceptsALowerEpochOnlyFromAnotherHeadOfTheCall) {
+  for (const uint64_t next_head_id : {7, 8}) {
+    RelayCluster cluster(3);
+    StreamLocation location = cluster.AddPublisher(1, Epoch{9}).GetLocation();
+    location.head_id = 7;
+    TestSubscriber& first = cluster.AddSubscriber(2, location);
+    cluster.world.RunFor(1s);
+    first.subscription.reset();
+    cluster.world.RunFor(10s);
+    location = cluster.AddPublisher(0, Epoch{1}).GetLocation();
+    location.head_id = next_head_id;
+    const TestSubscriber& second = cluster.AddSubscriber(2, location);
+    cluster.world.RunFor(1s);
+    ASSERT_FALSE(second.frames.empty());
+    EXPECT_EQ(second.frames.front()->epoch, next_head_id == 7 ? Epoch{9} : Epoch{1});
+  }
+}
+
 TEST(StreamRouterTest, FencesLocalPublisherOfOlderEpoch) {
   RelayCluster cluster(2);
   TestSubscriber& subscriber = cluster.AddSubscriber(0, cluster.AddPublisher(0, Epoch{1}).GetLocation());

@@ -453,6 +453,112 @@ TEST_F(CellTakeoverTest, KnownIssueAJoinOutlastsATakeoverWithoutItsCopy) {
   ExpectKnownIssue("CELL-37", Resume(participant, 5 * partner_));
 }
 
+TEST_F(CellTakeoverTest, ConfirmsNoStopOrDialThatATakeoverUndoes) {
+  ScriptedRoom room(world_, cluster_, CreateSdp());
+  for (int index = 0; index < 10; ++index)
+    cluster_.GetRoomNetwork(index).dial_policy.destinations = {*DialPattern::Parse("room@0.0.0.0/0")};
+  StartCall();
+  JoinCall("first", 5 * partner_);
+  const json::value recording = RequestJson("POST", "/v1/recordings", R"({"call_id": "call"})");
+  const std::string path =
+      fmt::format("/v1/recordings/{}/stop", recording.at("recording_id").as_string().c_str());
+  api_node_index_ = 5 * home_;
+  world_.RunFor(3s);
+  GetCall();
+  SetCellCutOff(home_, true);
+  const std::string dial = fmt::format(R"({{"uri": "sip:room@{}"}})", room.host.GetAddress(0).FormatIp());
+  std::vector<int> statuses;
+  const auto start_request = [&](const std::string& target, const std::string& body) {
+    client_host_.SendHttpRequest(
+        cluster_.GetEndpoints().http_addresses.at(api_node_index_),
+        {"POST", target, "Bearer " + cluster_.GetEndpoints().keys.api_key, body}, 30s,
+        [&](const Result<HttpResponse>& response) { statuses.push_back(response->status); });
+    world_.RunFor(200ms);
+  };
+  start_request("/v1/calls/call/sip/dial", dial);
+  start_request(path, "");
+  start_request(path, "");
+  world_.RunFor(20s);
+  EXPECT_THAT(statuses, ElementsAre(503, 503, 503));
+  EXPECT_EQ(room.CountRequests("INVITE"), 0);
+}
+
+TEST_F(CellTakeoverTest, CopiesAJoinWhoseControllerHasFailedBeforeItsCopy) {
+  // Webhook events would be copied with the join.
+  cluster_.RemoveWebhook();
+  for (int index = 0; index < 10; ++index) {
+    cluster_.KillNode(index);
+    ASSERT_TRUE(cluster_.RestartNode(index, EventDisk::kKept));
+    world_.RunFor(5s);
+  }
+  ASSERT_TRUE(WaitForProtection());
+  StartCall();
+  JoinCall("first", kUsNode);
+  const int controller = FindController();
+  const int node_index = 5 * home_ + (controller + 1) % 5;
+  ScriptedParticipant& early = JoinCall("early", node_index);
+  world_.RunFor(2s);
+  for (const int index : cluster_.GetLayout().GetCell(partner_).node_indexes)
+    world_.GetNetwork().SetPartitioned(cluster_.GetNodeHost(controller), cluster_.GetNodeHost(index), true);
+  for (const int index : cluster_.GetLayout().GetCell(partner_).control_host_indexes)
+    world_.GetNetwork().SetPartitioned(cluster_.GetNodeHost(controller), cluster_.GetControlHost(index),
+                                       true);
+  ScriptedParticipant& late = JoinCall("late", node_index);
+  cluster_.KillNode(controller);
+  world_.RunFor(10s);
+  ASSERT_EQ(GetProtection(home_), ProtectionState::kProtected);
+  cluster_.KillCell(home_);
+  EXPECT_TRUE(Resume(early, 5 * partner_));
+  EXPECT_TRUE(Resume(late, 5 * partner_));
+}
+
+TEST_F(CellTakeoverTest, MeetingAfterOneThatWasTakenOverHasAComposite) {
+  // A call that was not created expires with its meeting.
+  ScriptedParticipant& first = Join("0", 0, call_id_ = "call");
+  home_ = ListHomes(call_id_).at(0);
+  partner_ = 1 - home_;
+  first.SendMessage(R"({"type": "leave"})");
+  const auto record_meeting = [&](bool is_cell_lost) {
+    std::vector<ScriptedParticipant*> participants;
+    for (int index = 0; index < 5; ++index)
+      participants.push_back(&JoinCall(fmt::to_string(index), 5 * partner_ + index));
+    ScriptedRoom& room = DialRoom(5 * partner_);
+    if (is_cell_lost) cluster_.KillCell(home_);
+    world_.RunFor(kTakeoverDeadline);
+    room.frames.clear();
+    world_.RunFor(1s);
+    EXPECT_GE(std::ranges::count(room.frames, Codec::kH264,
+                                 [](const ReceivedFrame& received) { return received.frame->codec; }),
+              25);
+    room.SendRequest(room.CreateRequest("BYE"));
+    for (ScriptedParticipant* participant : participants) participant->SendMessage(R"({"type": "leave"})");
+  };
+  record_meeting(true);
+  ASSERT_TRUE(world_.RunUntil([&] { return std::ranges::count(ListHomes("call"), partner_) == 0; }, 100s));
+  record_meeting(false);
+}
+
+TEST_F(CellTakeoverTest, ControllersOfTwoCellsHaveDifferentSequencersOfDataMessages) {
+  std::map<std::string, int> controllers_by_sequencer;
+  std::set<Incarnation> incarnations;
+  for (int index = 0; index < 20; ++index) {
+    const CallId call_id = fmt::format("call-{}", index);
+    const ScriptedParticipant& participant = Join("first", index, call_id);
+    RequestFrom(index, "POST", "/v1/calls/" + call_id + "/data", R"({"payload": "text"})");
+    world_.RunFor(300ms);
+    const int controller = FindController(call_id);
+    const std::string sequencer(
+        participant.FindLastMessage("data").at_pointer("/sequence/sequencer").as_string());
+    EXPECT_EQ(controllers_by_sequencer.emplace(sequencer, controller).first->second, controller);
+    incarnations.insert(cluster_.FindIncarnation(controller)
+                            ->GetEdge()
+                            .GetContext()
+                            .membership.GetSelf()
+                            .identity.incarnation);
+  }
+  EXPECT_LT(incarnations.size(), controllers_by_sequencer.size());
+}
+
 TEST_F(CellTakeoverTest, DeliversItsEventsWhileThePartnerFails) {
   StartCall();
   cluster_.KillCell(partner_);
