@@ -34,6 +34,7 @@ Error MakeEvictionError(DepartureReason reason) {
 
 void JoinCredentials::AddCredentials(const JoinCredentials& other) {
   expiry_time = std::max(expiry_time, other.expiry_time);
+  pin_expiry_time = std::max(pin_expiry_time, other.pin_expiry_time);
   for (const uint64_t hash : other.pin_hashes) {
     if (pin_hashes.size() < kMaxPinHashCount && std::ranges::count(pin_hashes, hash) == 0)
       pin_hashes.push_back(hash);

@@ -34,10 +34,11 @@ struct JoinCredentials {
 
   WallTime expiry_time;              // Of a join token or digest credentials.
   std::vector<uint64_t> pin_hashes;  // In the order of their first use.
+  WallTime pin_expiry_time;
 
   void AddCredentials(const JoinCredentials& other);
   bool operator==(const JoinCredentials&) const = default;
-  RONDE_SERIALIZE(expiry_time, pin_hashes)
+  RONDE_SERIALIZE(expiry_time, pin_hashes, pin_expiry_time)
 };
 
 struct Removal {

@@ -131,6 +131,21 @@ TEST_F(ApplyCommandTest, SettingsExpireOnlyAtTheirTime) {
   EXPECT_FALSE(Execute({CreateJoin(1, "alice")})->eviction);
 }
 
+TEST_F(ApplyCommandTest, RemovalLastsUntilItsPinExpires) {
+  JoinCall join = CreateJoin(1, "sip-1");
+  join.credentials = {.pin_hashes = {7}, .pin_expiry_time = now + 100h};
+  Apply({join});
+  Change(SettingsAction::kRemove, "sip-1");
+  JoinCall redial = CreateJoin(2, "sip-2");
+  redial.credentials = join.credentials;
+  now += 99h;
+  Apply({ExpireSettings()});
+  EXPECT_EQ(Execute({redial})->eviction, DepartureReason::kRemoved);
+  now += 1h;
+  Apply({ExpireSettings()});
+  EXPECT_TRUE(record.settings.removals.empty());
+}
+
 TEST_F(ApplyCommandTest, RefusesMoreRemovalsThanItsLimit) {
   for (size_t index = 0; index < kMaxRestrictedIdentityCount; ++index)
     Change(SettingsAction::kRemove, std::to_string(index));

@@ -52,7 +52,7 @@ Removal CreateRemoval(Transition& transition, const std::string& identity) {
     return {sequence, session->credentials};
   const JoinCredentials& all = transition.head.credentials;
   if (!ParsePinIdentity(identity)) return {sequence, {all.expiry_time}};
-  return {.sequence = sequence, .used_pin_count = static_cast<uint32_t>(all.pin_hashes.size())};
+  return {sequence, {.pin_expiry_time = all.pin_expiry_time}, static_cast<uint32_t>(all.pin_hashes.size())};
 }
 
 }  // namespace
@@ -161,10 +161,11 @@ Status Apply(Transition& transition, const ExpireSettings& /*command*/) {
     settings.expiry_time = transition.now + kRemovalExtension;
   }
   for (const auto& [identity, removal] : transition.record.settings.removals) {
-    if (removal.credentials.expiry_time <= transition.now) continue;
+    const WallTime end_time = std::max(removal.credentials.expiry_time, removal.credentials.pin_expiry_time);
+    if (end_time <= transition.now) continue;
     settings.removals.emplace(identity, removal);
-    settings.expiry_time = std::min(settings.expiry_time.value_or(transition.now + kRemovalExtension),
-                                    removal.credentials.expiry_time);
+    settings.expiry_time =
+        std::min(settings.expiry_time.value_or(transition.now + kRemovalExtension), end_time);
   }
   transition.head.expiry_time =
       std::max(transition.head.expiry_time, settings.expiry_time.value_or(transition.now));

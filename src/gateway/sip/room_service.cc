@@ -191,9 +191,11 @@ std::optional<SipMessage> RoomService::AdmitInvite(const SipMessage& invite, con
     participant.identity = FormatPinIdentity(participant.id);
   }
   JoinCredentials credentials;
+  const WallTime expiry_time = scheduler.GetWallTime() + (claims->expiry_time - GetExternalTime(scheduler));
   if (!claims->identity.empty()) {
-    credentials.expiry_time = scheduler.GetWallTime() + (claims->expiry_time - GetExternalTime(scheduler));
+    credentials.expiry_time = expiry_time;
   } else if (!dialled_pin) {
+    credentials.pin_expiry_time = expiry_time;
     credentials.pin_hashes = ComputePinHashes(SplitSdpPair(invite.request_uri.user, "*").second, token_key_);
   }
   CreateSession(std::move(record))->AcceptInvite(invite, peer, std::move(credentials), std::move(entry));

@@ -292,6 +292,7 @@ void RoomSession::FinishEntry(const Result<PinGrant>& grant) {
   if (!grant) return HangUp(grant.GetError().message);
   if (state_ == State::kEnded) return;
   credentials_.pin_hashes = ComputePinHashes(media_.GetEnteredPin(), context_.token_key);
+  credentials_.pin_expiry_time = grant->expiry_time;
   record_.admission.call_id = grant->call_id;
   ApplyRole(grant->role, record_.admission.participant);
   record_.admission.participant.join_time = context_.scheduler.GetWallTime();

@@ -206,7 +206,7 @@ void ShortPinStore::HandleLookupResponse(const Result<MetadataResponse>& respons
     const Result<StoredPin> stored = DecodePin(std::span(response->reads).last(1 + lookup.pin_keys.size()));
     if (!stored) return FinishLookup(stored.GetError());
     if (stored->is_suspended) return FinishLookup(CreateSuspensionError(ErrorCode::kUnavailable));
-    return FinishLookup(PinGrant{stored->record.call_id, stored->record.role});
+    return FinishLookup(PinGrant{stored->record.call_id, stored->record.role, stored->record.expiry_time});
   }
   Result<MetadataTransaction> debit = lookup.limit.CreateDebit(response->reads);
   if (!debit) return FinishLookup(debit.GetError());

@@ -33,6 +33,7 @@ struct PinRequest {
 struct PinGrant {
   CallId call_id;
   Role role = Role::kGuest;
+  WallTime expiry_time;
 };
 
 struct IssuedPin {

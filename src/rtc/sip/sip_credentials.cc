@@ -107,7 +107,7 @@ Result<JoinClaims> VerifyPin(const CallId& call_id, std::string_view pin, const 
           [&](std::string_view key) { return AreSecretsEqual(pin, DerivePin(call_id, day, key)); }))
     return Error{ErrorCode::kPermissionDenied, fmt::format("wrong PIN for call_id={}", call_id)};
   if (day < GetPinDay(now)) return Error{ErrorCode::kPermissionDenied, "the PIN has expired"};
-  return JoinClaims{.call_id = call_id};
+  return JoinClaims{.call_id = call_id, .expiry_time = kFirstPinDay + std::chrono::days(day + 1)};
 }
 
 Result<JoinClaims> VerifyDigest(const CallId& call_id, DigestParameters digest, const KeyRing& token_key,
