@@ -102,7 +102,6 @@ test("a host admits, promotes, locks and opens a breakout, also through a failov
   await host.page.locator("figure:not(.has-video)", { hasText: "Vera" }).waitFor();
 
   await guest.page.goto(createUrl(0, "Late", "member"));
-  await guest.clickButton("Join the call");
   await guest.page.getByText("The call is locked").waitFor();
   assert.deepEqual(await host.page.locator("#error").textContent(), "");
 });

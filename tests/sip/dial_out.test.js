@@ -94,32 +94,36 @@ test("dialling out through the manual's proxy", async (context) => {
     );
   });
 
-  await context.test("a moderator calls and cancels on the meeting page", async () => {
-    await processes.restartAll();
-    const moderator = await BrowserParticipant.join(site, 0, "blue", "chromium", {
-      tokenOptions: ["--role=moderator"],
-    });
-    const { page } = moderator;
-    const waitForText = (selector, pattern) =>
-      waitUntilPasses(async () =>
-        assert.match(await page.$eval(selector, (node) => node.innerText), pattern),
-      );
-    await page.locator("#toggle-panel").click();
-    await page.locator("#host summary").click();
-    await page.locator("#dial-uri").fill("+1 555 0100");
-    await page.keyboard.press("Enter");
-    await waitForText("#error", /tel:\+15550100.* matches no entry/);
-    ++dialCount;
-    await page.locator("#dial-uri").fill(room.uri.replace("sip:", ""));
-    await page.keyboard.press("Enter");
-    await waitForText("#dials", /Ringing/);
-    if (process.env.SCREENSHOT_DIRECTORY)
-      await page.screenshot({ path: join(process.env.SCREENSHOT_DIRECTORY, "dial.png") });
-    await page.locator("#dials button").click();
-    await waitForText("#dials", /Cancelled/);
-    await waitForHangUp();
-    await page.close();
-  });
+  await context.test(
+    "a moderator calls a room that was hung up, and cancels, on the meeting page",
+    async () => {
+      await processes.restartAll();
+      const moderator = await BrowserParticipant.join(site, 0, "blue", "chromium", {
+        tokenOptions: ["--role=moderator"],
+      });
+      const { page } = moderator;
+      const waitForText = (selector, pattern) =>
+        waitUntilPasses(async () =>
+          assert.match(await page.$eval(selector, (node) => node.innerText), pattern),
+        );
+      await page.locator("#toggle-panel").click();
+      await page.locator("#host summary").click();
+      await page.locator("#dial-uri").fill("+1 555 0100");
+      await page.keyboard.press("Enter");
+      await waitForText("#error", /tel:\+15550100.* matches no entry/);
+      ++dialCount;
+      site.cluster.runCommand("participant", "remove", "demo", room.uri);
+      await page.locator("#dial-uri").fill(room.uri.replace("sip:", ""));
+      await page.keyboard.press("Enter");
+      await waitForText("#dials", /Ringing/);
+      if (process.env.SCREENSHOT_DIRECTORY)
+        await page.screenshot({ path: join(process.env.SCREENSHOT_DIRECTORY, "dial.png") });
+      await page.locator("#dials button").click();
+      await waitForText("#dials", /Cancelled/);
+      await waitForHangUp();
+      await page.close();
+    },
+  );
 
   await context.test("the room answers after a crash of the controller, and survives two more", async () => {
     let dial = await startRinging();

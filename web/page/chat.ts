@@ -1,4 +1,5 @@
 import { MAX_DATA_SIZE, type RondeError, type Room } from "../sdk/src/index.js";
+import { formatCallName } from "./call_name.js";
 import { createButton, createTextElement, getElement, showText } from "./dom.js";
 
 const CHAT_TOPIC = "chat";
@@ -34,6 +35,9 @@ export class Chat {
   private readonly input = getElement<HTMLInputElement>("chat-text");
   /** The newest first, so that a receipt is not attributed to a lost message with the same text. */
   private transmissions: Transmission[] = [];
+  /** The call whose messages are shown. Undefined before the first message or move. */
+  private shownCallId: string | undefined;
+  private readonly itemsByCallId = new Map<string | undefined, Element[]>();
 
   constructor(
     private readonly room: Room,
@@ -47,6 +51,10 @@ export class Chat {
       this.input.value = "";
       void this.sendMessage(text, this.addMessage("You", text));
     };
+    // A rejoin can enter another call than the one that was left.
+    this.list.replaceChildren();
+    this.input.placeholder = "Send a message";
+    room.on("moved", (callId) => this.showCall(callId));
     room.on("dataReceived", (text, sender, topic) => {
       if (topic === RECEIPT_TOPIC) return this.handleReceipt(text, sender.identity);
       if (topic !== CHAT_TOPIC) return;
@@ -62,6 +70,19 @@ export class Chat {
   /** A hidden list does not scroll, so call this after showing it. */
   showNewestMessage(): void {
     this.list.scrollTop = this.list.scrollHeight;
+  }
+
+  /** What was written in one call, including a draft, is neither shown nor sent in another. */
+  private showCall(callId: string): void {
+    if (callId === this.shownCallId) return;
+    this.itemsByCallId.set(this.shownCallId, [...this.list.children]);
+    this.shownCallId = callId;
+    this.list.replaceChildren(...(this.itemsByCallId.get(callId) ?? []));
+    this.showNewestMessage();
+    const draft = this.input.value.trim();
+    this.input.value = "";
+    this.input.placeholder = `Send a message to ${formatCallName(callId)}`;
+    showText("chat-problem", draft && `Not sent, because you were moved: ${draft}`);
   }
 
   private checkLength(): boolean {
@@ -130,11 +151,15 @@ export class Chat {
 
   private async publishText(text: string, recipientNames: Map<string, string> | undefined): Promise<void> {
     if (!recipientNames) return this.room.publishData(text, { topic: CHAT_TOPIC });
-    for (const identity of [...recipientNames.keys()])
-      await this.room.publishData(text, { topic: CHAT_TOPIC, destinationIdentities: [identity] });
+    await Promise.all(
+      [...recipientNames.keys()].map((identity) =>
+        this.room.publishData(text, { topic: CHAT_TOPIC, destinationIdentities: [identity] }),
+      ),
+    );
   }
 
   private addMessage(name: string, text: string): HTMLElement {
+    this.shownCallId ??= this.room.callId;
     const item = this.list.appendChild(document.createElement("li"));
     item.append(createTextElement("b", name), createTextElement("p", text));
     if (this.list.childElementCount > MAX_MESSAGE_COUNT) this.list.firstElementChild?.remove();

@@ -16,10 +16,12 @@ const STATE_TEXTS: Record<Dial["state"], string> = {
   unknown: "Interrupted, and may have rung",
 };
 
-/** People type an address or a number without its scheme. */
+/** People type an address or a number without its scheme. The result is also the room's identity. */
 function completeUri(text: string): string {
-  if (/^(sips?|tel):/i.test(text)) return text;
-  return `${/^[\d\s+().-]+$/.test(text) && !/^(\d+\.){3}\d+$/.test(text) ? "tel" : "sip"}:${text}`;
+  const isNumber = /^[\d\s+().-]+$/.test(text) && !/^(\d+\.){3}\d+$/.test(text);
+  const scheme = /^(sips?|tel):/i.exec(text)?.[1]?.toLowerCase() ?? (isNumber ? "tel" : "sip");
+  const address = text.replace(/^(sips?|tel):/i, "");
+  return `${scheme}:${scheme === "tel" ? address.replace(/[ ().-]/g, "") : address}`;
 }
 
 /** Lets a moderator call a room or a telephone, and shows the calls that were made from this page. */
@@ -34,8 +36,20 @@ export class DialControls {
     };
   }
 
+  /** A removal is how a host hangs up, so calling the room again undoes it. */
+  private async dialRoom(uri: string): Promise<Dial> {
+    const { moderation } = this.room;
+    try {
+      return await moderation.dial(uri);
+    } catch (error) {
+      if (!(error instanceof RondeError) || error.reason !== "removed") throw error;
+      await moderation.readmitParticipant(uri);
+      return moderation.dial(uri);
+    }
+  }
+
   private async startDial(input: HTMLInputElement): Promise<void> {
-    let dial = await this.room.moderation.dial(completeUri(input.value.trim()));
+    let dial = await this.dialRoom(completeUri(input.value.trim()));
     input.value = "";
     for (this.showDial(dial); dial.isPending; this.showDial(dial)) {
       await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));

@@ -41,6 +41,10 @@ export class HostControls {
     bindInput("max-participants", ({ value }) => ({ maxParticipants: Number(value) }));
     getElement("admit-all").onclick = () => runChange(room.moderation.admitAll());
     getElement("close-breakouts").onclick = () => runChange(room.moderation.closeBreakouts());
+    getElement("return").onclick = () =>
+      runChange(
+        room.moderation.moveParticipants([[room.localParticipant.identity, getMainCallId(room.callId)]]),
+      );
     getElement("open-breakouts").onsubmit = (event) => {
       event.preventDefault();
       void runChange(this.openBreakouts());
@@ -54,7 +58,9 @@ export class HostControls {
   update(): void {
     const { moderation } = this.room;
     getElement("host").hidden = !this.isModerator;
-    getElement("open-breakouts").hidden = !this.isInMainCall;
+    getElement("open-breakouts").hidden = getElement("entry-policy").hidden = !this.isInMainCall;
+    getElement("visit").hidden = !this.isModerator || this.isInMainCall;
+    showText("visit-title", `Breakout ${getBreakoutName(this.room.callId)}`);
     if (this.pendingChangeCount === 0) {
       getElement<HTMLInputElement>("has-waiting-room").checked = moderation.hasWaitingRoom;
       getElement<HTMLInputElement>("is-locked").checked = moderation.isLocked;

@@ -5,6 +5,7 @@ import {
   Room,
   type RoomEvents,
 } from "../sdk/src/index.js";
+import { formatCallName } from "./call_name.js";
 import { Captions } from "./captions.js";
 import { DeviceControls } from "./device_controls.js";
 import { getElement, reportFailure, setPressed, showText } from "./dom.js";
@@ -83,6 +84,8 @@ export class Meeting {
     room.on("joinDelayed", () =>
       showText("warning", "The service is temporarily unavailable. Trying again."),
     );
+    room.on("moved", (callId) => showText("move-notice", `You are now in ${formatCallName(callId)}.`));
+    showText("move-notice", "");
     room.on("disconnected", (error) => this.close(error));
     room.on("audioPlaybackBlocked", () => (getElement("sound").hidden = false));
 
@@ -181,8 +184,15 @@ export class Meeting {
 
   private describeRestrictions(): string {
     const { isHidden, canSubscribe } = this.room.localParticipant.permissions;
-    if (this.room.isWaiting)
-      return "You are in the waiting room. Nobody sees or hears you until the host lets you in.";
+    if (this.room.isWaiting) {
+      return [
+        "You are in the waiting room. Nobody sees or hears you until the host lets you in.",
+        this.room.isRecording && "This call is being recorded.",
+        this.room.isStreaming && "This call is streamed live.",
+      ]
+        .filter(Boolean)
+        .join(" ");
+    }
     return [
       isHidden && "You are hidden from the others.",
       !canSubscribe && "You cannot see or hear the others.",

@@ -38,6 +38,7 @@ async function runLobby(): Promise<void> {
 
 getElement("rejoin").onclick = runLobby;
 addEventListener("hashchange", () => location.reload());
-addEventListener("click", () => showText("error", ""), { capture: true });
+for (const id of ["error", "move-notice"])
+  addEventListener("click", () => showText(id, ""), { capture: true });
 if (token) void runLobby();
 else showEndScreen(new RondeError("unauthenticated", MISSING_TOKEN_TEXT));

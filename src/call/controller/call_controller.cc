@@ -79,7 +79,8 @@ void CallController::HandleCoordinatorChange(bool is_commit) {
   if (edges_.empty()) return;
   // The edges must end the recording before they admit a participant who is not part of it.
   if (is_commit && state_.recording_id && !coordinator_.IsRecorded()) return UpdateState();
-  if (state_.recording_id || coordinator_.GetRecordingMonitor().GetRecordingId() ||
+  if (state_.recording_id || state_.has_pending_recording ||
+      coordinator_.GetRecordingMonitor().GetRecordingId() ||
       (record != nullptr && ListStreamWriters(*record) != state_.stream_writers) ||
       renditions_.HasUnadmittedKeys() || (is_commit && ListEndedSessions(state_) != state_.ended_ids))
     ScheduleUpdate();
@@ -462,6 +463,7 @@ void CallController::UpdateState() {
                           !state.publishers.empty() || !state.audio_nodes.empty()});
   state.recording_id = is_recorded ? monitor.GetRecordingId() : std::nullopt;
   state.speech_edges = coordinator_.GetSpeechCoverage().DescribeEdges(state.recording_id);
+  state.has_pending_recording = !is_recorded && monitor.GetRecordingId();
   state.recording_fault = is_recorded ? monitor.GetFault() : std::nullopt;
   // The composite would record new participants, and an update of it needs authority.
   if (is_composite_recorded_ && !is_recorded && monitor.GetRecordingId() &&

@@ -272,10 +272,16 @@ void CallCoordinator::HandleCommand(const CommandRequest& request, std::optional
                                (session != nullptr ? !presence_.IsPresent(session->id) &&
                                                          !presence_.GetPresence(session->id).is_inherited
                                                    : !meeting_.HasParticipants(record));
+      change.call_id = call_id_;
       return CallCommand{change};
     };
     if (change->action == SettingsAction::kEnd) PrepareStop(deadline);
-    return AddCommand(request, deadline, create_command, std::move(callback));
+    return AddCommand(
+        request, deadline, create_command,
+        [this, change = *change, callback = std::move(callback)](Result<CommandResponse> response) {
+          if (response) response->breakout_updates = ListNextUpdates(call_id_, *FindRecord(), change);
+          callback(std::move(response));
+        });
   }
   // A dial keeps its own result, so the command needs no ID.
   std::optional<CallCommand> command = ConvertToDialCommand(request.action);
@@ -330,6 +336,7 @@ void CallCoordinator::AddCommand(const CommandRequest& request, Timestamp deadli
   if (change != nullptr && request.accepts_excerpt) {
     identities.emplace().insert(change->identity);
     for (const auto& [identity, destination] : change->destinations) identities->insert(identity);
+    for (const BreakoutUpdate& update : change->breakout_updates) identities->insert(update.identity);
   }
   store_.AddRequest(
       {[id = request.id, time = request.time,
@@ -411,6 +418,7 @@ bool CallCoordinator::RunMaintenance() {
   presence_.RunMaintenance(*record);
   dialogs_.RunMaintenance(*record);
   dials_.RunMaintenance(*record);
+  breakout_supervisor_.RunMaintenance(*record);
   live_streams_.OfferStreams(*record);
   meeting_.RunMaintenance(*record);
   const bool has_pending_edges = speech_coverage_.RunMaintenance();

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "call/controller/breakout_supervisor.h"
 #include "call/controller/command_client.h"
 #include "call/controller/dial_supervisor.h"
 #include "call/controller/dialog_supervisor.h"
@@ -116,6 +117,7 @@ class CallCoordinator {
   RecordingMonitor monitor_;
   SpeechCoverage speech_coverage_{context_, recording_service_, call_id_};
   DialSupervisor dials_{context_, call_id_};
+  BreakoutSupervisor breakout_supervisor_{context_, call_id_};
   SlotTracker slots_{context_.scheduler, [this] { HandleObservation(); }};
   LiveStreamSupervisor live_streams_{context_, call_id_};
   CallStore store_;

@@ -22,8 +22,9 @@ struct CommandResponse {
   std::optional<LiveStreamRecord> live_stream;  // Of `result.live_stream_id`, likewise.
   // `settings` are large, and have only the entries of the command's identities. See `CreateExcerpt`.
   bool is_excerpt = false;
+  std::vector<BreakoutUpdate> breakout_updates;  // For a ChangeSettings. See `ListNextUpdates`.
 
-  RONDE_SERIALIZE(result, settings, dial, live_stream, is_excerpt)
+  RONDE_SERIALIZE(result, settings, dial, live_stream, is_excerpt, breakout_updates)
 };
 
 // Asks a call's controller for a change that comes from no edge.

@@ -63,9 +63,9 @@ ControllerService::ControllerService(const ControllerContext& context, Recording
       [this](const MessageSender&, const CallSequenceRequest& request, const auto& responder) {
         tasks_.AddTask(ReadLocalSequence(context_, request.call_id), responder);
       }));
-  registrations_.push_back(messenger.RegisterRequestHandler<WaitingCheckRequest>(
-      [this](const MessageSender&, const WaitingCheckRequest& request, const auto& responder) {
-        CheckWaiting(request, responder);
+  registrations_.push_back(messenger.RegisterRequestHandler<EntryCheckRequest>(
+      [this](const MessageSender&, const EntryCheckRequest& request, const auto& responder) {
+        CheckEntry(request, responder);
       }));
   registrations_.push_back(messenger.RegisterRequestHandler<DescribeCallRequest>(
       [this](const MessageSender&, const DescribeCallRequest& request, const auto& responder) {
@@ -262,21 +262,21 @@ void ControllerService::DescribeCall(const DescribeCallRequest& request, Timesta
   responder(std::optional(controller->DescribeCall(request)));
 }
 
-void ControllerService::CheckWaiting(const WaitingCheckRequest& request,
-                                     const Messenger::ResponseCallback<WaitingCheckRequest>& responder) {
+void ControllerService::CheckEntry(const EntryCheckRequest& request,
+                                   const Messenger::ResponseCallback<EntryCheckRequest>& responder) {
   if (const Status status = CheckAuthority(request.call_id); !status) return responder(status.GetError());
   const auto entry = coordinators_.find(request.call_id);
   if (entry != coordinators_.end()) {
     const CallRecord* record = entry->second.FindRecord();
     if (record == nullptr) return responder(MakeMovingError(request.call_id));
-    return responder(WouldJoinWait(*record, request.participant, context_.scheduler.GetWallTime()));
+    return responder(ForecastEntry(*record, request.participant, context_.scheduler.GetWallTime()));
   }
   tasks_.AddTask(ReadStoredCall(context_, request.call_id),
                  [this, request, responder](const Result<CallRecord>& record) {
                    if (!record) return responder(record.GetError());
                    // The read omits the sessions, which only a meeting has.
                    if (record->head.meeting_number != 0) return responder(MakeMovingError(request.call_id));
-                   responder(WouldJoinWait(*record, request.participant, context_.scheduler.GetWallTime()));
+                   responder(ForecastEntry(*record, request.participant, context_.scheduler.GetWallTime()));
                  });
 }
 

@@ -51,8 +51,8 @@ class ControllerService {
   Result<uint32_t> PublishServerData(const ServerDataRequest& request);
   // Also ends the feeds that have not been renewed.
   void EndAudioFeedsIf(const std::function<bool(const CallId&)>& predicate);
-  void CheckWaiting(const WaitingCheckRequest& request,
-                    const Messenger::ResponseCallback<WaitingCheckRequest>& responder);
+  void CheckEntry(const EntryCheckRequest& request,
+                  const Messenger::ResponseCallback<EntryCheckRequest>& responder);
   bool MayHaveLeasesOfLostHome(const CallId& call_id);
   void RegisterCommandHandlers();
   void ObserveRecordings();

@@ -16,6 +16,11 @@ CallOverview CreateCallOverview(const CallState& state) {
   return overview;
 }
 
+CallNotices CreateCallNotices(const CallState& state) {
+  return {state.recording_id || state.has_pending_recording, state.stream_writers.has_value(),
+          state.audio_feed.has_value()};
+}
+
 ParticipantList CreateParticipantList(const CallState& state, const CallSettings& settings) {
   ParticipantList list;
   for (const Participant* participant : state.ListParticipants()) {

@@ -28,6 +28,15 @@ struct CallOverview {
   bool operator==(const CallOverview&) const = default;
 };
 
+// All that a participant in the waiting room is told: what would capture it once it is admitted.
+struct CallNotices {
+  bool is_recording = false;  // Also if the recording waits for its meeting.
+  bool is_streamed = false;
+  bool has_audio_feed = false;
+
+  bool operator==(const CallNotices&) const = default;
+};
+
 struct ListedParticipant {
   ParticipantId id{};
   std::string identity;
@@ -51,6 +60,7 @@ struct ModerationView {
 };
 
 CallOverview CreateCallOverview(const CallState& state);
+CallNotices CreateCallNotices(const CallState& state);
 ParticipantList CreateParticipantList(const CallState& state, const CallSettings& settings);
 ModerationView CreateModerationView(const CallState& state, const CallSettings& settings);
 

@@ -6,16 +6,16 @@
 
 namespace ronde {
 
-// What the holder of a join token may know before joining.
+// What the holder of a join token may know of the call that its join would enter.
 struct CallPreview {
   JoinClaims claims;
   uint32_t participant_count = 0;
   bool is_recording = false;
-  // Set if a running call would refuse the join.
+  // Set if the join would be refused.
   std::optional<DepartureReason> eviction;
   // If false, etcd did not answer: `is_recording` is true because it may be, and `eviction` may be missing.
   bool is_complete = true;
-  // What a join would get, unless the identity is in the call or has just left it.
+  // What a join would get.
   ParticipantAccess access;
   // To which a join would probably be redirected.
   std::optional<NodeId> call_node;

@@ -385,6 +385,7 @@ void ClientConnection::SendJoined(std::string answer_sdp, ParticipantAccess acce
 
 ParticipantSession::Callbacks ClientConnection::CreateSessionCallbacks() {
   const auto handle_superseded = [this] {
+    if (deferred_eviction_) return;
     CloseWithError(
         {ErrorCode::kConflict,
          "the participant has left the call, or another connection of it or of its identity has joined"});
@@ -472,6 +473,14 @@ void ClientConnection::SetRecording(bool is_enabled, const std::function<void(co
   callback(Error{ErrorCode::kPermissionDenied, R"(the join token lacks the claim "can_record": true)"});
 }
 
+void ClientConnection::Moderate(const ModeratorRequest& request, const ModeratorCallback& callback) {
+  ++moderator_request_count_;
+  session_->Moderate(request, guard_.Bind([this, callback](const Result<std::string>& result) {
+    callback(result);
+    if (--moderator_request_count_ == 0 && deferred_eviction_ && !IsClosing()) Evict(*deferred_eviction_);
+  }));
+}
+
 void ClientConnection::AdvancePositions(const SourcePositions& positions) {
   session_->GetEgress().AdvancePositions(
       LimitPositions(positions, admission_, host_.context.scheduler.GetWallTime()));
@@ -503,6 +512,8 @@ void ClientConnection::Evict(DepartureReason reason) {
   // The client still has its previous connection, or resumes. Either follows the move.
   if (reason == DepartureReason::kMoved)
     return CloseWithError({ErrorCode::kUnavailable, "the participant is being moved to another call"});
+  // The evicted session passes nothing meanwhile.
+  if (moderator_request_count_ > 0) return static_cast<void>(deferred_eviction_ = reason);
   observer_->HandleEviction(reason);
   Close();
 }

@@ -53,12 +53,14 @@ class ClientConnection {
   // Needs a standby, which becomes the session. After an error, the connection must be closed.
   Status ActivateStandby(const SwitchRequest& request);
 
-  // These five need a session. `ReportPositions` and `CommitHandover` also show that the client has left its
+  // These six need a session. `ReportPositions` and `CommitHandover` also show that the client has left its
   // previous connection.
   void ReportPositions(const SourcePositions& positions);
   void CommitHandover(const SwitchState& state);
   Status SetSourceEnabled(SourceKind kind, bool is_enabled);
   void SetRecording(bool is_enabled, const std::function<void(const Status&)>& callback);
+  // An eviction waits for `callback`, so that a moderator who ends the call gets the answer.
+  void Moderate(const ModeratorRequest& request, const ModeratorCallback& callback);
   void OfferHandover(const NodeRecord& target, std::string_view reason = "node_draining");
   // A client that uses a standby answers an offer once it has one at the target, and then waits for the
   // order.
@@ -152,6 +154,10 @@ class ClientConnection {
   Registration load_registration_;
   Registration pending_join_;  // While the join is being committed.
   std::unique_ptr<MoveFollower> move_follower_;
+  // Tells the client that the destination of its move does not answer.
+  Timer move_notice_timer_{host_.context.scheduler, [this] { observer_->HandleInterruption(true); }};
+  int moderator_request_count_ = 0;
+  std::optional<DepartureReason> deferred_eviction_;
   std::string standby_group_;
   Registration standby_group_registration_;
   std::vector<std::string> standbys_;

@@ -4,6 +4,12 @@
 #include "call/edge/client_connection.h"
 
 namespace ronde {
+namespace {
+
+// Outlasts the failover of the destination's controller.
+constexpr TimeDelta kMoveNoticeDelay = 3s;
+
+}  // namespace
 
 void ClientConnection::FollowMove(const Forwarding& forwarding, bool has_media,
                                   std::function<void(const Result<JoinOutcome>&)> on_finished) {
@@ -27,7 +33,11 @@ void ClientConnection::MoveSession() {
   if (session_->IsHandoverPending()) return Evict(DepartureReason::kMoved);
   bool has_media = false;
   session_->VisitSources([&](int, SourceKind, bool is_enabled, VideoIngress*) { has_media |= is_enabled; });
+  move_notice_timer_.StartAfter(kMoveNoticeDelay);
   FollowMove(*session_->GetForwarding(), has_media, [this](const Result<JoinOutcome>& outcome) {
+    if (!move_notice_timer_.IsRunning() && outcome && !outcome->eviction)
+      observer_->HandleInterruption(false);
+    move_notice_timer_.Stop();
     if (!outcome) return CloseWithError(outcome.GetError());
     outcome->eviction ? Evict(*outcome->eviction) : EnterDestination();
   });

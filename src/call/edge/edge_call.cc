@@ -512,6 +512,11 @@ void EdgeCall::HandleStateChange(const CallState& previous_state) {
         context_.scheduler.GetNow() +
         std::min(kCountDelayPerParticipant * state.participant_count, kMaxCountDelay));
   }
+  if (CreateCallNotices(state) != CreateCallNotices(previous_state)) {
+    for (const auto& [participant_id, local] : participants_) {
+      if (local.member != nullptr && local.is_admitted) local.member->HandleNoticeChange();
+    }
+  }
   if (UpdateSources() || has_media_changed) NotifyMediaChange();
 }
 

@@ -32,6 +32,7 @@ class EdgeCall {
     virtual void HandleInterruption() = 0;
     virtual void HandleMediaChange() = 0;
     virtual void HandleCallOverview(const Broadcast<CallOverview>& overview) = 0;
+    virtual void HandleNoticeChange() = 0;
     virtual const ParticipantAccess& GetAccess() const = 0;
     // Whether it has a microphone, enabled or not.
     virtual bool HasMicrophone() const = 0;

@@ -1,5 +1,6 @@
 #include "call/edge/move_follower.h"
 
+#include "call/protocol/breakout_id.h"
 #include "call/protocol/cell_placement.h"
 #include "call/protocol/control_plane_error.h"
 
@@ -83,7 +84,8 @@ void MoveFollower::HandleOutcome(const Result<JoinOutcome>& outcome) {
   const bool is_refused =
       outcome ? outcome->eviction && !outcome->forwarding && outcome->eviction != DepartureReason::kTenantFull
               : outcome.GetError().code == ErrorCode::kInvalidArgument;
-  if (is_refused && !path_.empty()) {
+  // A main call decides for its breakouts too.
+  if (is_refused && !path_.empty() && !IsBreakoutOf(path_.back().first, admission_.call_id)) {
     std::tie(admission_.call_id, admission_.participant.move_number) = std::move(path_.back());
     path_.pop_back();
     // No host has asked for this join.

@@ -7,7 +7,8 @@
 namespace ronde {
 
 // Joins the call to which a participant was moved. It follows further moves. If the destination has ended or
-// has removed the participant, it joins the call from which the participant came. Destruction cancels it.
+// has removed the participant, it joins the call from which the participant came, unless that is one of the
+// destination's breakouts. Destruction cancels it.
 class MoveFollower {
  public:
   struct Callbacks {

@@ -48,6 +48,8 @@ class ParticipantObserver {
   // Runs once this node knows the call's settings, before anything of the call, and after each change.
   virtual void HandleAccess(const ParticipantAccess& /*access*/) {}
   virtual void HandleModerationView(const Broadcast<ModerationView>& /*view*/) {}
+  // Only for a participant who waits.
+  virtual void HandleNotices(const CallNotices& /*notices*/) {}
   // A participant who waits gets none of these three.
   virtual void HandleCallOverview(const Broadcast<CallOverview>& /*overview*/) {}
   virtual void HandleParticipantList(const Broadcast<ParticipantList>& /*list*/) {}

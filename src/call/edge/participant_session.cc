@@ -262,6 +262,7 @@ void ParticipantSession::GrantAccess() {
 void ParticipantSession::ApplyAccess(const ParticipantAccess& previous) {
   const ParticipantAccess& access = participant_access_;
   observer_.HandleAccess(access);
+  HandleNoticeChange();
   if (access.is_waiting) codec_timer_.Stop();
   if (previous.is_waiting && !access.is_waiting) {
     if (participant_.needs_participant_list && call_.GetParticipantList())
@@ -276,6 +277,11 @@ void ParticipantSession::ApplyAccess(const ParticipantAccess& previous) {
   egress_->SetBlocked(!can_subscribe);
   if (!can_subscribe) audio_listener_ = {};
   if (!previous.Allows(Permission::kSubscribe)) StartAudioEgress();
+}
+
+void ParticipantSession::HandleNoticeChange() {
+  if (participant_access_.is_waiting && access_ == Access::kAdmitted)
+    observer_.HandleNotices(CreateCallNotices(call_.GetState()));
 }
 
 void ParticipantSession::HandleEviction(DepartureReason reason) {

@@ -122,6 +122,7 @@ class ParticipantSession final : private EdgeCall::Member {
     return std::ranges::any_of(
         sources_by_track_, [](const auto& entry) { return entry.second.kind == SourceKind::kMicrophone; });
   }
+  void HandleNoticeChange() override;
   void HandleSuperseded() override;
   void HandleEviction(DepartureReason reason) override;
   void HandleSettingsChange() override;

@@ -102,9 +102,13 @@ std::optional<Forwarding> CallSettings::FindForwarding(const Participant& partic
 }
 
 Forwarding CallSettings::CreateForwarding(const Move& move, const Participant& participant) const {
-  const Participant moved{.identity = participant.identity,
-                          .permissions = move.permissions.ApplyTo(participant.permissions)};
-  return {move.destination, move.number, GetAccess(moved).permissions, move.sequence};
+  PermissionChange change = move.permissions;
+  if (const auto entry = overrides.find(participant.identity); entry != overrides.end()) {
+    change.AppendChange(participant.session_number != 0
+                            ? entry->second.permissions
+                            : entry->second.GetPermissionsForJoin(participant.move_number));
+  }
+  return {move.destination, move.number, change.ApplyTo(participant.permissions), move.sequence};
 }
 
 }  // namespace ronde

@@ -79,6 +79,8 @@ struct CallSettings {
   std::map<std::string, Move> moves;                // By identity.
   // Their video precedes that of the speakers in every view. At most `kMaxCompositeTiles`.
   std::vector<std::string> pinned_identities;
+  // In a breakout: the `BreakoutUpdate::end_sequence` that has ended its last meeting.
+  uint64_t main_end_sequence = 0;
   Bytes unknown_fields;
 
   // A participant without a session number counts as one who joins now.
@@ -96,7 +98,7 @@ struct CallSettings {
   bool operator==(const CallSettings&) const = default;
   RONDE_SERIALIZE(version, expiry_time, creation_time, end_time, min_session_number, removals,
                   min_session_numbers, muted_kinds_by_identity, layout, entry_policy, admission_sequence,
-                  overrides, moves, pinned_identities)
+                  overrides, moves, pinned_identities, main_end_sequence)
 };
 
 }  // namespace ronde

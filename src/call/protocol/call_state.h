@@ -76,6 +76,8 @@ struct Participant {
   // A sequence number of this call if a move has brought it here, and otherwise zero. See `Move::number`.
   uint64_t move_number = 0;
 
+  // An edge joins for a session that was moved, and not for a join token.
+  bool IsFollower() const { return join_sequence && join_sequence->IsFollower(); }
   bool IsResumed() const { return generation > join_generation; }
   // A join that is not committed follows all that are.
   uint64_t GetSessionOrder() const {
@@ -150,6 +152,8 @@ struct CallState {
   // The edges that can have speech: see `SpeechCoverage`. One whose speech was last known to be covered over
   // two seconds ago has that time. Absent instead of empty.
   std::optional<std::map<NodeIdentity, std::optional<WallTime>>> speech_edges;
+  // The call has a recording, and `recording_id` is absent because that waits for its meeting.
+  bool has_pending_recording = false;
 
   // Returns the publishers and the attendees, in order of joining.
   std::vector<const Participant*> ListParticipants() const;
@@ -164,7 +168,7 @@ struct CallState {
                   recording_id, turn_time, attendees, settings_version, recording_fault, needs_h264_cameras,
                   edge_nodes, composite_rungs, unlisted_participants, waiting_count, ended_ids,
                   generation_offset, has_composite_variants, previous_speaker_rungs, pinned_ids,
-                  stream_writers, audio_feed, reserved_field, speech_edges)
+                  stream_writers, audio_feed, reserved_field, speech_edges, has_pending_recording)
 };
 
 // Returns the stream that carries the loudest speakers of `call_id` whom `node` serves.

@@ -39,9 +39,20 @@ struct AccessOverride {
   PermissionChange permissions;
   std::optional<bool> is_waiting;
   std::optional<std::string> metadata;
+  // In a breakout: the part of `permissions` that is the main call's. It lasts for one visit, since each move
+  // carries the main call's permissions along.
+  Permissions main_mask;
+  // Of the last BreakoutUpdate: its `sequence`, and this call's sequence number at its commit.
+  uint64_t main_sequence = 0;
+  uint64_t update_sequence = 0;
 
+  // Returns what applies to a join with this `Participant::move_number`.
+  PermissionChange GetPermissionsForJoin(uint64_t move_number) const {
+    if (move_number < update_sequence) return permissions;
+    return {permissions.added - main_mask, permissions.removed - main_mask};
+  }
   bool operator==(const AccessOverride&) const = default;
-  RONDE_SERIALIZE(permissions, is_waiting, metadata)
+  RONDE_SERIALIZE(permissions, is_waiting, metadata, main_mask, main_sequence, update_sequence)
 };
 
 // Applies to joins. No change of it ends a session.
@@ -64,7 +75,7 @@ struct Move {
   uint64_t sequence = 0;
   uint64_t first_session_number = 0;
   WallTime expiry_time;
-  // The identity has joined this call since.
+  // The identity has joined this call since, or this call has ended the forwarding of its joins.
   bool has_returned = false;
   // The highest `Participant::move_number` with which it has. A repeat of that path passes no barrier again.
   uint64_t return_number = 0;
@@ -72,10 +83,16 @@ struct Move {
   std::optional<bool> was_waiting;
   // Its override, once an end has cleared that.
   PermissionChange permissions;
+  // Of the last change that the breakouts on its path have yet to confirm, or zero.
+  uint64_t pending_sequence = 0;
+  // Set in the main call once that has recalled it from the breakouts, and in a breakout for the move back.
+  std::optional<WallTime> recall_time;
 
+  // Whether the destination may have a session of the identity, or may still accept one.
+  bool IsOutstanding() const { return pending_sequence != 0 || (!recall_time && return_number < sequence); }
   bool operator==(const Move&) const = default;
   RONDE_SERIALIZE(destination, number, sequence, first_session_number, expiry_time, has_returned,
-                  return_number, was_waiting, permissions)
+                  return_number, was_waiting, permissions, pending_sequence, recall_time)
 };
 
 // Where a participant must join next, and as what.

@@ -24,10 +24,19 @@ struct StoredCallRequest {
   RONDE_SERIALIZE(call_id)
 };
 
-// Asks the call's controller whether a join of `participant` would stay outside. See `WouldJoinWait`.
-struct WaitingCheckRequest {
-  static constexpr MessageType kType{"call.waiting_check", PriorityChannel::kBulk};
-  using Response = bool;
+// What a join would get now.
+struct EntryForecast {
+  bool is_waiting = false;
+  std::optional<DepartureReason> eviction;
+  std::optional<Forwarding> forwarding;  // With the eviction kMoved.
+
+  RONDE_SERIALIZE(is_waiting, eviction, forwarding)
+};
+
+// Asks the call's controller to apply the rules of a join to `participant`, without a commit.
+struct EntryCheckRequest {
+  static constexpr MessageType kType{"call.entry_check", PriorityChannel::kBulk};
+  using Response = EntryForecast;
 
   CallId call_id;
   Participant participant;

@@ -171,16 +171,17 @@ ClientMessage ReadMessage(const JsonReader& reader) {
   if (type == "view") return ViewMessage{ReadView(reader.ReadObject("view"))};
   if (type == "source") return SourceMessage{ReadSourceKind(reader), reader.ReadBoolean("enabled")};
   if (type == "positions") return PositionsMessage{ReadPositions(reader)};
-  const auto request_id = static_cast<uint32_t>(reader.ReadInteger("request_id", 0, UINT32_MAX, 0));
+  const RequestHeader header{static_cast<uint32_t>(reader.ReadInteger("request_id", 0, UINT32_MAX, 0)),
+                             reader.ReadString("expected_call_id", "")};
   if (type == "roster")
-    return RosterMessage{static_cast<uint32_t>(reader.ReadInteger("offset", 0, INT32_MAX, 0)), request_id};
-  if (type == "data") return PublishDataMessage{ReadData(reader), request_id};
-  if (type == "recording") return RecordingMessage{reader.ReadBoolean("enabled"), request_id};
+    return RosterMessage{static_cast<uint32_t>(reader.ReadInteger("offset", 0, INT32_MAX, 0)), header};
+  if (type == "data") return PublishDataMessage{ReadData(reader), header};
+  if (type == "recording") return RecordingMessage{reader.ReadBoolean("enabled"), header};
   if (type == "moderate") {
     return ModerateMessage{{reader.ReadString("action"), reader.ReadString("identity", ""),
                             reader.HasField("body") ? reader.ReadObject("body").SerializeObject() : "{}",
                             reader.ReadString("call_id", "")},
-                           request_id};
+                           header};
   }
   if (type == "commit") return CommitMessage{ReadSwitchState(reader)};
   if (type == "ready") return ReadyMessage{};

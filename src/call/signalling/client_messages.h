@@ -32,24 +32,30 @@ struct PositionsMessage {
   SourcePositions positions;
 };
 
+struct RequestHeader {
+  uint32_t request_id = 0;
+  // If it is not empty, the request is refused once a move has taken the participant out of this call.
+  CallId expected_call_id;
+};
+
 struct RosterMessage {
   uint32_t offset = 0;
-  uint32_t request_id = 0;
+  RequestHeader header;
 };
 
 struct PublishDataMessage {
   DataMessage data;  // Without the sender.
-  uint32_t request_id = 0;
+  RequestHeader header;
 };
 
 struct RecordingMessage {
   bool is_enabled = false;
-  uint32_t request_id = 0;
+  RequestHeader header;
 };
 
 struct ModerateMessage {
   ModeratorRequest request;
-  uint32_t request_id = 0;
+  RequestHeader header;
 };
 
 struct CommitMessage {

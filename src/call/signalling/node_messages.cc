@@ -138,6 +138,12 @@ std::string FormatCall(const CallOverview& overview) {
   return FormatMessage("call", std::move(fields));
 }
 
+std::string FormatNotices(const CallNotices& notices) {
+  return FormatMessage("notices", {{"recording", notices.is_recording},
+                                   {"streaming", notices.is_streamed},
+                                   {"audio_feed", notices.has_audio_feed}});
+}
+
 std::string FormatParticipants(const ParticipantList& list) {
   return FormatMessage("participants", {{"participants", ConvertToArray(list, ConvertListedParticipant)}});
 }

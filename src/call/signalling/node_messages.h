@@ -16,6 +16,7 @@ std::string FormatPreview(const CallPreview& preview, const std::vector<std::str
                           const std::string& join_url);
 std::string FormatResumeToken(const ResumeInfo& resume);
 std::string FormatCall(const CallOverview& overview);
+std::string FormatNotices(const CallNotices& notices);
 std::string FormatParticipants(const ParticipantList& list);
 std::string FormatRoster(uint32_t request_id, uint32_t offset, const RosterPage& page);
 std::string FormatData(const DataMessage& message);

@@ -11,6 +11,15 @@ namespace {
 constexpr TimeDelta kMessageInterval = 20ms;
 constexpr int kMaxMessageBurst = 100;
 
+const RequestHeader* FindRequestHeader(const ClientMessage& message) {
+  return std::visit(
+      [](const auto& request) -> const RequestHeader* {
+        if constexpr (requires { request.header; }) return &request.header;
+        return nullptr;
+      },
+      message);
+}
+
 // Translates between JSON messages and a ClientConnection, and limits the client's message rate.
 class WebSocketClient final : public ClientObserver {
  public:
@@ -50,6 +59,7 @@ class WebSocketClient final : public ClientObserver {
   void HandleCallOverview(const Broadcast<CallOverview>& overview) override {
     SendMessage(overview.GetEncoding(FormatCall));
   }
+  void HandleNotices(const CallNotices& notices) override { SendMessage(FormatNotices(notices)); }
   void HandleParticipantList(const Broadcast<ParticipantList>& list) override {
     SendMessage(list.GetEncoding(FormatParticipants));
   }
@@ -167,6 +177,15 @@ Status WebSocketClient::DispatchMessage(const ClientMessage& message) {
   if (session == nullptr)
     return Error{ErrorCode::kInvalidArgument, "the first message must be join or preview"};
 
+  const CallId& call_id = connection_.FindAdmission()->call_id;
+  if (const RequestHeader* header = FindRequestHeader(message);
+      header != nullptr && !header->expected_call_id.empty() && header->expected_call_id != call_id) {
+    SendMessage(FormatResponse(
+        header->request_id,
+        Error{ErrorCode::kConflict,
+              fmt::format("the participant was moved to call_id={} since this request was made", call_id)}));
+    return kOk;
+  }
   if (const auto* source = std::get_if<SourceMessage>(&message))
     return connection_.SetSourceEnabled(source->kind, source->is_enabled);
   if (const auto* view = std::get_if<ViewMessage>(&message)) {
@@ -174,18 +193,19 @@ Status WebSocketClient::DispatchMessage(const ClientMessage& message) {
   } else if (const auto* positions = std::get_if<PositionsMessage>(&message)) {
     connection_.ReportPositions(positions->positions);
   } else if (const auto* roster = std::get_if<RosterMessage>(&message)) {
-    session->FetchRosterPage(roster->offset,
-                             guard_.Bind([this, request = *roster](const Result<RosterPage>& page) {
-                               SendMessage(page ? FormatRoster(request.request_id, request.offset, *page)
-                                                : FormatResponse(request.request_id, page.GetError()));
-                             }));
+    session->FetchRosterPage(
+        roster->offset, guard_.Bind([this, request = *roster](const Result<RosterPage>& page) {
+          SendMessage(page ? FormatRoster(request.header.request_id, request.offset, *page)
+                           : FormatResponse(request.header.request_id, page.GetError()));
+        }));
   } else if (const auto* data = std::get_if<PublishDataMessage>(&message)) {
-    session->PublishData(data->data, CreateResponder(data->request_id));
+    session->PublishData(data->data, CreateResponder(data->header.request_id));
   } else if (const auto* recording = std::get_if<RecordingMessage>(&message)) {
-    connection_.SetRecording(recording->is_enabled, CreateResponder(recording->request_id));
+    connection_.SetRecording(recording->is_enabled, CreateResponder(recording->header.request_id));
   } else if (const auto* moderate = std::get_if<ModerateMessage>(&message)) {
-    session->Moderate(
-        moderate->request, guard_.Bind([this, id = moderate->request_id](const Result<std::string>& result) {
+    connection_.Moderate(
+        moderate->request,
+        guard_.Bind([this, id = moderate->header.request_id](const Result<std::string>& result) {
           SendMessage(result ? FormatResponse(id, kOk, *result) : FormatResponse(id, result.GetError()));
         }));
   } else if (const auto* commit = std::get_if<CommitMessage>(&message)) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/result.h"
+#include "call/protocol/preview_messages.h"
 #include "call/state/call_changes.h"
 #include "call/state/call_commands.h"
 
@@ -19,7 +20,7 @@ inline constexpr TimeDelta kResultRetention = 10s;
 // without an effect returns the head unchanged.
 Result<CallChanges> ApplyCommand(const CallRecord& record, const CallCommand& command, WallTime now);
 
-// Whether a join of `participant` would stay outside: in the waiting room, or refused.
-bool WouldJoinWait(const CallRecord& record, const Participant& participant, WallTime now);
+// Applies the rules of a join without its effects.
+EntryForecast ForecastEntry(const CallRecord& record, const Participant& participant, WallTime now);
 
 }  // namespace ronde

@@ -6,6 +6,7 @@
 #include <variant>
 
 #include "base/auth/tenant_settings.h"
+#include "call/protocol/breakout_update.h"
 #include "call/state/call_record.h"
 
 namespace ronde {
@@ -83,7 +84,9 @@ enum class SettingsAction : uint8_t {
   kUpdateCall,
   kUpdateParticipant,
   kAdmitAll,
-  kMove
+  kMove,
+  kUpdateBreakout,
+  kConfirmMoves
 };
 
 // Sets the fields that are present.
@@ -117,9 +120,22 @@ struct ChangeSettings {
   bool keeps_layout = false;
   // For kMove: the sequence number of each destination, read after the request arrived.
   std::map<CallId, uint64_t> destination_sequences;
+  // For kMove, by identity: the `Move::number` with which the destination forwards it to this call.
+  std::map<std::string, uint64_t> return_numbers;
+  std::vector<BreakoutUpdate> breakout_updates;  // For kUpdateBreakout and kConfirmMoves.
+  // A breakout has committed this change, and repeats it in its main call. A moderator with this identity has
+  // requested it, unless that is empty.
+  bool is_relayed = false;
+  std::string moderator_identity;
+  CallId call_id;  // Set by the controller.
 
+  bool Affects(const std::string& other_identity) const {
+    return action == SettingsAction::kEnd || identity == other_identity ||
+           destinations.contains(other_identity);
+  }
   RONDE_SERIALIZE(action, identity, ttl, kind, is_muted, layout, moderator_id, entry_policy, access,
-                  destinations, pinned_identities, keeps_layout, destination_sequences)
+                  destinations, pinned_identities, keeps_layout, destination_sequences, return_numbers,
+                  breakout_updates, is_relayed, moderator_identity)
 };
 
 // Clears the settings if they have expired.

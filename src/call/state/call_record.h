@@ -48,7 +48,7 @@ struct SessionTimeout {
 };
 
 // One participant from its join until its leave, replacement or eviction. A session without a record has
-// ended, so it needs no tombstone.
+// ended.
 struct SessionRecord {
   ParticipantId id{};
   uint64_t number = 0;  // See `Participant::session_number`.
@@ -69,10 +69,15 @@ struct SessionRecord {
   Permissions permissions = kDefaultPermissions;
   bool has_joined_waiting = false;
   uint64_t move_number = 0;
-  // A room that has left for another call, where its dialog may not be committed yet. It has a `timeout`.
+  // A room that has left for another call, where its dialog may not be committed yet, or a tombstone. It has
+  // a `timeout`.
   bool is_moved = false;
+  // The identity has left or joined again since the moves up to this `move_number` brought it here.
+  uint64_t closed_move_number = 0;
   Bytes unknown_fields;
 
+  // It only keeps `closed_move_number`, until the resume tokens from before those moves have expired.
+  bool IsTombstone() const { return is_moved && !dialog; }
   // Has the fields that CallSettings reads.
   Participant ToParticipant() const {
     return {.id = id,
@@ -83,7 +88,8 @@ struct SessionRecord {
   }
   bool operator==(const SessionRecord&) const = default;
   RONDE_SERIALIZE(id, number, identity, name, join_sequence, event_number, entry_sequence, timeout,
-                  credentials, dialog, may_be_redial, permissions, has_joined_waiting, move_number, is_moved)
+                  credentials, dialog, may_be_redial, permissions, has_joined_waiting, move_number, is_moved,
+                  closed_move_number)
 };
 
 // No participant of a recorded meeting is connected.
@@ -182,9 +188,11 @@ struct CommandResult {
   std::optional<Forwarding> forwarding;  // Of a join with the eviction kMoved.
   // The live stream that the command has begun, found or named.
   std::optional<LiveStreamId> live_stream_id;
+  std::string moderator_identity;  // Of a moderator's change of a breakout.
 
   bool operator==(const CommandResult&) const = default;
-  RONDE_SERIALIZE(session_number, eviction, was_connected, recording_id, dial_id, forwarding, live_stream_id)
+  RONDE_SERIALIZE(session_number, eviction, was_connected, recording_id, dial_id, forwarding, live_stream_id,
+                  moderator_identity)
 };
 
 struct RecentResult {
@@ -252,18 +260,21 @@ struct CallHead {
   // Its first sequence number, which tells it from the call's earlier heads. Absent in a head of release
   // 0.3.0.
   std::optional<uint64_t> id;
+  // A move may have a `Move::pending_sequence`.
+  bool has_pending_moves = false;
   Bytes unknown_fields;
 
   // An active call has a timeout pending, so it needs a controller although no edge may report it.
   bool IsActive() const {
     return meeting_number != 0 || end_sequence != 0 || recording || pending_dial_count != 0 || meter ||
-           active_stream_count || first_held_sequence != 0;
+           active_stream_count || first_held_sequence != 0 || has_pending_moves;
   }
   bool operator==(const CallHead&) const = default;
   RONDE_SERIALIZE(controller, sequence, settings_version, meeting_number, end_sequence, presence_time,
                   recording, stop_request_time, recent_results, expiry_time, closed_sessions, room_filter,
                   credentials, pending_dial_count, recent_leavers, generation_offset, is_metered, meter,
-                  active_stream_count, first_held_sequence, dropped_results, settings_patch, id)
+                  active_stream_count, first_held_sequence, dropped_results, settings_patch, id,
+                  has_pending_moves)
 };
 
 class CallRecord {

@@ -46,8 +46,17 @@ Status Apply(Transition& transition, const BeginDial& command) {
     transition.changes.result.dial_id = id;
     return kOk;
   }
-  if (const auto eviction = record.settings.FindEviction({.id = command.id, .identity = parameters.identity}))
-    return Error{ErrorCode::kConflict, MakeEvictionError(*eviction).message};
+  if (const auto eviction =
+          record.settings.FindEviction({.id = command.id, .identity = parameters.identity})) {
+    return Error{
+        .code = ErrorCode::kConflict,
+        .message =
+            eviction == DepartureReason::kRemoved
+                ? fmt::format("identity={:?} was removed from the call: readmit it before you dial it again",
+                              parameters.identity)
+                : MakeEvictionError(*eviction).message,
+        .cause = std::string(GetName(*eviction))};
+  }
   for (const auto& [id, dial] : record.dials) {
     if (dial.progress.IsPending() && dial.parameters.identity == parameters.identity) {
       return Error{ErrorCode::kConflict, fmt::format("dial_id={} is already calling identity={:?}",

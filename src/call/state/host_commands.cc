@@ -12,8 +12,11 @@ namespace {
 
 // Outlasts every resume token. A later join with a token of the call enters that call.
 constexpr TimeDelta kMoveLifetime = 3h;
-// About the encoded size of an entry without its strings.
-constexpr size_t kEntryOverhead = 24;
+// A main call still reaches an identity that stays in a breakout for this much longer.
+constexpr TimeDelta kBreakoutMoveRetention = 21h;
+// About the encoded sizes of the entries without their strings.
+constexpr size_t kOverrideOverhead = 28;
+constexpr size_t kMoveOverhead = 72;
 
 // Lets the waiting room decide again, and erases an override that says nothing else.
 auto ClearWaitingFlag(CallSettings& settings, std::map<std::string, AccessOverride>::iterator entry) {
@@ -24,10 +27,25 @@ auto ClearWaitingFlag(CallSettings& settings, std::map<std::string, AccessOverri
 size_t GetHostControlSize(const CallSettings& settings) {
   size_t size = 0;
   for (const auto& [identity, entry] : settings.overrides)
-    size += kEntryOverhead + identity.size() + (entry.metadata ? entry.metadata->size() : 0);
+    size += kOverrideOverhead + identity.size() + (entry.metadata ? entry.metadata->size() : 0);
   for (const auto& [identity, move] : settings.moves)
-    size += 3 * kEntryOverhead + identity.size() + move.destination.size();
+    size += kMoveOverhead + identity.size() + move.destination.size();
   return size;
+}
+
+// A new move would replace the only record of the identity's path, and a late end would close its session.
+Status CheckPendingMoves(const Transition& transition, const std::string& identity, const CallId& destination,
+                         const CallSettings& settings) {
+  if (!transition.head.has_pending_moves) return kOk;
+  for (const auto& [moved_identity, move] : settings.moves) {
+    const bool is_ending = move.destination == destination && move.sequence < settings.min_session_number;
+    if (move.pending_sequence != 0 && (moved_identity == identity || is_ending)) {
+      return Error{ErrorCode::kUnavailable,
+                   fmt::format("call_id={} has not confirmed a change of identity={:?} yet", move.destination,
+                               moved_identity)};
+    }
+  }
+  return kOk;
 }
 
 }  // namespace
@@ -62,11 +80,15 @@ void UpdateParticipant(Transition& transition, const std::string& identity, cons
                        CallSettings& settings) {
   AccessOverride& entry = settings.overrides[identity];
   entry.permissions.AppendChange(change.permissions);
+  entry.main_mask = entry.main_mask - change.permissions.added - change.permissions.removed;
   if (change.permissions.added.Contains(Permission::kModerator)) entry.is_waiting = false;
   if (change.is_waiting) entry.is_waiting = change.is_waiting;
   if (change.metadata) entry.metadata = change.metadata->empty() ? std::nullopt : change.metadata;
   if (entry == AccessOverride()) settings.overrides.erase(identity);
+  AddAccessEvent(transition, identity, settings);
+}
 
+void AddAccessEvent(Transition& transition, const std::string& identity, const CallSettings& settings) {
   const SessionRecord* session = transition.record.FindSession(identity);
   if (session == nullptr || session->timeout) return;
   const ParticipantAccess previous = transition.record.settings.GetAccess(session->ToParticipant());
@@ -89,7 +111,13 @@ Status MoveParticipants(Transition& transition, const ChangeSettings& command, C
     }
     if (settings.removals.contains(identity))
       return Error{ErrorCode::kConflict, fmt::format("identity={:?} was removed from the call", identity)};
+    if (const Status status = CheckPendingMoves(transition, identity, destination, settings); !status)
+      return status;
     Move& move = settings.moves[identity];
+    // It has not arrived yet, as when it is offline.
+    if (const auto number = command.return_numbers.find(identity);
+        number != command.return_numbers.end() && move.sequence != 0 && number->second >= move.sequence)
+      move.has_returned = true;
     if (!move.has_returned && move.expiry_time > transition.now &&
         move.sequence > settings.min_session_number) {
       if (move.destination == destination) continue;
@@ -97,25 +125,34 @@ Status MoveParticipants(Transition& transition, const ChangeSettings& command, C
                    fmt::format("identity={:?} was moved to call_id={}: move it from there", identity,
                                move.destination)};
     }
-    const SessionRecord* session = transition.record.FindSession(identity);
-    move.number = std::max<uint64_t>(command.destination_sequences.at(destination), 1);
-    // A client may have missed several moves, and still have the resume token of its first session.
-    const bool continues_path = move.has_returned && (session == nullptr || session->move_number != 0);
-    move.sequence = transition.TakeSequence();
-    if (!continues_path) move.first_session_number = session != nullptr ? session->number : move.sequence;
-    move.destination = destination;
-    move.expiry_time = transition.now + kMoveLifetime;
-    move.has_returned = false;
-    move.permissions = {};
-    const bool is_waiting =
-        settings.GetAccess(session != nullptr ? session->ToParticipant() : Participant{.identity = identity})
-            .is_waiting;
-    move.was_waiting = session != nullptr || is_waiting ? std::optional(is_waiting) : std::nullopt;
-    if (const auto entry = settings.overrides.find(identity); entry != settings.overrides.end())
-      ClearWaitingFlag(settings, entry);
-    if (session != nullptr) CloseMovedSession(transition, *session, destination);
+    StoreMove(transition, identity, destination, command.destination_sequences.at(destination), settings);
   }
   return kOk;
+}
+
+void StoreMove(Transition& transition, const std::string& identity, const CallId& destination,
+               uint64_t number, CallSettings& settings) {
+  Move& move = settings.moves[identity];
+  const SessionRecord* session = transition.record.FindSession(identity);
+  // A client may have missed several moves, and still have the resume token of its first session.
+  const bool continues_path = move.has_returned && move.sequence > GetMinSessionNumber(settings, identity) &&
+                              (session == nullptr || session->move_number > session->closed_move_number);
+  if (session != nullptr && session->IsTombstone()) session = nullptr;
+  move.number = std::max<uint64_t>(number, 1);
+  move.sequence = transition.TakeSequence();
+  if (!continues_path) move.first_session_number = session != nullptr ? session->number : move.sequence;
+  move.destination = destination;
+  move.expiry_time = transition.now + kMoveLifetime;
+  move.has_returned = false;
+  move.permissions = {};
+  move.recall_time.reset();
+  const bool is_waiting =
+      settings.GetAccess(session != nullptr ? session->ToParticipant() : Participant{.identity = identity})
+          .is_waiting;
+  move.was_waiting = session != nullptr || is_waiting ? std::optional(is_waiting) : std::nullopt;
+  if (const auto entry = settings.overrides.find(identity); entry != settings.overrides.end())
+    ClearWaitingFlag(settings, entry);
+  if (session != nullptr) CloseMovedSession(transition, *session, destination);
 }
 
 void EndHostControls(CallSettings& settings) {
@@ -127,8 +164,11 @@ void EndHostControls(CallSettings& settings) {
 }
 
 Status LimitHostControls(const Transition& transition, CallSettings& settings) {
-  std::erase_if(settings.moves,
-                [&](const auto& entry) { return entry.second.expiry_time <= transition.now; });
+  std::erase_if(settings.moves, [&](const auto& entry) {
+    const Move& move = entry.second;
+    const bool is_retained = move.IsOutstanding() && IsBreakout(move.destination);
+    return move.expiry_time + (is_retained ? kBreakoutMoveRetention : 0s) <= transition.now;
+  });
   const size_t size = GetHostControlSize(settings);
   // Returns from a move add overrides, which cannot be refused.
   if (size <= kMaxHostControlSize || size <= GetHostControlSize(transition.record.settings)) return kOk;

@@ -43,6 +43,25 @@ void ReportDeparture(Transition& transition, const SessionRecord& session, Depar
   event.departure_reason = reason;
 }
 
+// Each earlier resume token of a moved session still leads here, through the moves of the other calls.
+void AddTombstone(Transition& transition, const SessionRecord& session, const LeaveCall& leave) {
+  // Outside the range of the participants' IDs, so that no report or repeated command names the record.
+  constexpr uint64_t kTombstoneBit = uint64_t{1} << 48;
+  // An edge repeats a join that it has given up as unadmitted.
+  const uint64_t move_number =
+      std::max(session.closed_move_number, leave.is_unadmitted ? 0 : session.move_number);
+  if (move_number == 0 || session.dialog || leave.time + kResumeTokenLifetime <= transition.now) return;
+  const ParticipantId id{ToInteger(session.id) | kTombstoneBit};
+  transition.changes.sessions[id] = {.id = id,
+                                     .number = session.number,
+                                     .identity = session.identity,
+                                     .timeout = SessionTimeout{transition.TakeSequence(), transition.now},
+                                     .credentials = {transition.head.credentials.expiry_time},
+                                     .is_moved = true,
+                                     .closed_move_number = move_number};
+  transition.head.expiry_time = std::max(transition.head.expiry_time, transition.now + kResumeTokenLifetime);
+}
+
 void EndMeeting(Transition& transition, std::optional<DepartureReason> reason) {
   StopLiveStreams(transition, reason ? LiveStreamReason::kCallEnded : LiveStreamReason::kMeetingEnded);
   if (transition.head.meeting_number == 0) return;
@@ -108,7 +127,12 @@ Status Apply(Transition& transition, const JoinCall& command) {
   transition.head.credentials.AddCredentials(command.credentials);
 
   std::optional<Absence> absence = command.absence;
+  uint64_t move_number = participant.move_number;
+  uint64_t closed_move_number = 0;
   if (const SessionRecord* predecessor = transition.record.FindSession(participant.identity)) {
+    if (participant.IsFollower()) move_number = std::max(move_number, predecessor->move_number);
+    closed_move_number =
+        std::max(predecessor->closed_move_number, participant.IsFollower() ? 0 : predecessor->move_number);
     const std::optional<JoinSequence>& earlier = predecessor->join_sequence;
     if (earlier && participant.join_sequence && earlier->client_id == participant.join_sequence->client_id) {
       if (earlier->number > participant.join_sequence->number)
@@ -142,7 +166,8 @@ Status Apply(Transition& transition, const JoinCall& command) {
       .may_be_redial = command.dialog && AddRoomToMeeting(transition, participant.identity),
       .permissions = participant.permissions,
       .has_joined_waiting = *is_waiting,
-      .move_number = participant.move_number};
+      .move_number = move_number,
+      .closed_move_number = closed_move_number};
   OpenSession(transition, session, /*is_resumed=*/false);
   AddRecordedEntry(transition, session, absence, command.has_media);
   return kOk;
@@ -166,6 +191,7 @@ Status Apply(Transition& transition, const LeaveCall& command) {
   if (session == nullptr) return kOk;
   CloseSession(transition, *session, DepartureReason::kLeft, command.time);
   if (session->is_moved) return kOk;
+  AddTombstone(transition, *session, command);
   RecordLeaver(transition, *session);
   AddRecordedLeave(transition, *session, command.time, command.uncertainty);
   if (command.is_unadmitted) RemoveRecordedEntry(transition, *session);

@@ -74,10 +74,31 @@ bool IsPinRemoved(const CallRecord& record, const JoinCredentials& credentials) 
   });
 }
 
+void EndCall(Transition& transition, CallSettings& settings) {
+  CallHead& head = transition.head;
+  settings.end_time = settings.end_time.value_or(transition.now);
+  settings.creation_time.reset();
+  settings.muted_kinds_by_identity.clear();
+  settings.pinned_identities.clear();
+  EndHostControls(settings);
+  head.recent_leavers.clear();
+  head.end_sequence = settings.min_session_number = transition.TakeSequence();
+  head.stop_request_time = transition.now;
+  StopActiveRecording(transition, StopReason::kCallEnded, transition.now);
+}
+
 Status Apply(Transition& transition, const ChangeSettings& command) {
+  if (command.is_relayed) {
+    const Result<std::optional<ChangeSettings>> own_change = FilterRelayedChange(transition.record, command);
+    if (!own_change) return own_change.GetError();
+    return *own_change ? Apply(transition, **own_change) : kOk;
+  }
   if (Status status = command.moderator_id ? CheckModerator(transition.record, *command.moderator_id) : kOk;
       !status)
     return status;
+  if (command.moderator_id && IsBreakout(command.call_id))
+    transition.changes.result.moderator_identity =
+        transition.record.FindSession(*command.moderator_id)->identity;
   const WallTime now = transition.now;
   CallHead& head = transition.head;
   CallSettings settings = transition.record.settings;
@@ -108,15 +129,13 @@ Status Apply(Transition& transition, const ChangeSettings& command) {
       if (Status status = MoveParticipants(transition, command, settings); !status) return status;
       break;
     case SettingsAction::kEnd:
-      settings.end_time = settings.end_time.value_or(now);
-      settings.creation_time.reset();
-      muted_kinds.clear();
-      settings.pinned_identities.clear();
-      EndHostControls(settings);
-      head.recent_leavers.clear();
-      head.end_sequence = settings.min_session_number = transition.TakeSequence();
-      head.stop_request_time = now;
-      StopActiveRecording(transition, StopReason::kCallEnded, now);
+      EndCall(transition, settings);
+      break;
+    case SettingsAction::kUpdateBreakout:
+      UpdateBreakout(transition, command, settings);
+      break;
+    case SettingsAction::kConfirmMoves:
+      ConfirmMoves(transition, command, settings);
       break;
     case SettingsAction::kSetLayout:
       SetLayout(transition, command, settings);
@@ -138,8 +157,12 @@ Status Apply(Transition& transition, const ChangeSettings& command) {
       }
       break;
   }
+  MarkPendingMoves(transition, command, settings);
   LimitReadmissions(settings);
-  if (Status status = LimitHostControls(transition, settings); !status) return status;
+  // The main call's limit bounds its updates, which a breakout must not refuse.
+  if (Status status = LimitHostControls(transition, settings);
+      !status && command.action != SettingsAction::kUpdateBreakout)
+    return status;
   if (Status status = CheckRestrictionCount(transition.record, command, settings); !status) return status;
   StoreSettings(transition, std::move(settings));
   return kOk;

@@ -70,12 +70,23 @@ bool IsPinRemoved(const CallRecord& record, const JoinCredentials& credentials);
 Status Apply(Transition& transition, const ChangeSettings& command);
 Status Apply(Transition& transition, const ExpireSettings& command);
 
+void EndCall(Transition& transition, CallSettings& settings);
 void StoreSettings(Transition& transition, CallSettings settings);
+
+// breakout_commands.cc. These change `settings`, a copy of the record's.
+// Returns the part of a relayed `command` that the main call owns, or nothing.
+Result<std::optional<ChangeSettings>> FilterRelayedChange(const CallRecord& record, ChangeSettings command);
+// Call after each change.
+void MarkPendingMoves(Transition& transition, const ChangeSettings& command, CallSettings& settings);
+void UpdateBreakout(Transition& transition, const ChangeSettings& command, CallSettings& settings);
+void ConfirmMoves(Transition& transition, const ChangeSettings& command, CallSettings& settings);
 
 // entry_rules.cc
 // Sets the result's eviction if the join is refused or forwarded. Otherwise returns whether it waits.
 Result<bool> DecideEntry(Transition& transition, const JoinCall& command);
-// Call for a join that is accepted.
+// Returns the sequence number of the last end or readmission, which no earlier session of `identity` passes.
+uint64_t GetMinSessionNumber(const CallSettings& settings, const std::string& identity);
+// Call for a join that is accepted. It ends the identity's move, and its previous visit of a breakout.
 void RecordReturn(Transition& transition, const Participant& participant);
 void RecordLeaver(Transition& transition, const SessionRecord& session);
 
@@ -86,6 +97,11 @@ void AdmitAll(Transition& transition, CallSettings& settings);
 void UpdateParticipant(Transition& transition, const std::string& identity, const AccessOverride& change,
                        CallSettings& settings);
 Status MoveParticipants(Transition& transition, const ChangeSettings& command, CallSettings& settings);
+// Reports the difference between the record's access of the identity's session and that of `settings`.
+void AddAccessEvent(Transition& transition, const std::string& identity, const CallSettings& settings);
+// Replaces the identity's move, and closes its session. See `Move::number`.
+void StoreMove(Transition& transition, const std::string& identity, const CallId& destination,
+               uint64_t number, CallSettings& settings);
 void EndHostControls(CallSettings& settings);
 // Drops expired moves. Fails if the overrides and the moves have grown, and exceed `kMaxHostControlSize`.
 Status LimitHostControls(const Transition& transition, CallSettings& settings);

@@ -278,9 +278,13 @@ Task<Result<std::map<CallId, uint64_t>>> CallRoutes::ReadSequences(
 
 // The commands of a large move share transactions.
 Task<Result<CommandResponse>> CallRoutes::CommitChange(SettingsRequest request) {
+  const Task<Result<std::map<std::string, uint64_t>>> inspection =
+      breakout_updater_.InspectDestinations(request.call_id, request.change);
   std::map<std::string, CallId> destinations = std::exchange(request.change.destinations, {});
   const Result<std::map<CallId, uint64_t>> sequences = co_await ReadSequences(destinations);
   if (!sequences) co_return sequences.GetError();
+  const Result<std::map<std::string, uint64_t>> return_numbers = co_await inspection;
+  if (!return_numbers) co_return return_numbers.GetError();
   std::vector<Task<Result<CommandResponse>>> commands;
   do {
     ChangeSettings change = request.change;
@@ -288,15 +292,19 @@ Task<Result<CommandResponse>> CallRoutes::CommitChange(SettingsRequest request) 
       change.destinations.insert(destinations.extract(destinations.begin()));
     for (const auto& [identity, call_id] : change.destinations) {
       if (!call_id.empty()) change.destination_sequences[call_id] = sequences->at(call_id);
+      if (return_numbers->contains(identity)) change.return_numbers[identity] = return_numbers->at(identity);
     }
     commands.push_back(ExecuteCommand(context_, request.call_id, std::move(change)));
   } while (!destinations.empty());
   std::optional<Result<CommandResponse>> outcome;
+  std::vector<BreakoutUpdate> breakout_updates;
   for (const Task<Result<CommandResponse>>& command : commands) {
     Result<CommandResponse> response = co_await command;
+    if (response) std::ranges::move(response->breakout_updates, std::back_inserter(breakout_updates));
     if (!outcome || (*outcome && (!response || response->settings.version > (*outcome)->settings.version)))
       outcome = std::move(response);
   }
+  if (*outcome) (*outcome)->breakout_updates = std::move(breakout_updates);
   co_return *std::move(outcome);
 }
 
@@ -314,6 +322,8 @@ CallRoutes::Response CallRoutes::ApplyChange(ChangeSettings change, ApiRequest a
   Channel<Result<RecordingSummary>> stops;
   if (response->result.recording_id)
     recording_service_.WaitForStop(*response->result.recording_id, stops.CreateCallback());
+  const Task<Status> propagation =
+      breakout_updater_.PropagateChange(request->call_id, request->change, *response);
   CallSettingsNotice notice{request->call_id};
   (response->is_excerpt ? notice.excerpt.emplace() : notice.settings) = response->settings;
   // The excerpt of one command lacks the identities of the others.
@@ -323,6 +333,8 @@ CallRoutes::Response CallRoutes::ApplyChange(ChangeSettings change, ApiRequest a
       is_notice_complete ? settings_publisher_.PublishSettings(notice)
                          : settings_publisher_.PublishStoredSettings(notice.call_id);
   const std::vector<NodeId> unreachable_nodes = co_await publication;
+  const Status propagated = co_await propagation;
+  if (!propagated) co_return propagated.GetError();
   if (!unreachable_nodes.empty()) {
     co_return Error{
         ErrorCode::kUnavailable,

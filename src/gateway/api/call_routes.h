@@ -3,6 +3,7 @@
 #include "base/io/task.h"
 #include "call/controller/command_client.h"
 #include "call/protocol/inspection_messages.h"
+#include "gateway/api/breakout_updater.h"
 #include "gateway/api/settings_publisher.h"
 #include "gateway/api/settings_request.h"
 #include "recording/service/recording_service.h"
@@ -47,6 +48,7 @@ class CallRoutes {
   RecordingService& recording_service_;
   ScatterGatherQuery& scatter_gather_query_;
   SettingsPublisher settings_publisher_;
+  BreakoutUpdater breakout_updater_{context_, settings_publisher_, remote_cells_};
   TaskSet tasks_;
 };
 

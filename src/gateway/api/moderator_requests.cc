@@ -10,6 +10,7 @@
 #include "base/enumerators.h"
 #include "base/json/json_object.h"
 #include "base/tenant.h"
+#include "call/protocol/breakout_id.h"
 
 namespace ronde {
 namespace {
@@ -38,13 +39,6 @@ constexpr auto kActions = std::to_array<Action>({
     {"get_dial", "GET", false, "/sip/dials/{dial_id}"},
     {"cancel_dial", "POST", false, "/sip/dials/{dial_id}/cancel"},
 });
-
-// A breakout's ID is that of its main call, this text and a name.
-constexpr std::string_view kBreakoutSeparator = ".breakout-";
-
-std::string_view GetMainCallId(std::string_view call_id) {
-  return call_id.substr(0, call_id.find(kBreakoutSeparator));
-}
 
 // A move passes the destination's waiting room and lock, so a moderator reaches only its own breakouts.
 Result<CallId> QualifyRelatedCall(const CallId& own_call_id, std::string_view name) {
@@ -111,6 +105,27 @@ Result<HttpRequest> CreateApiRequest(const ModeratorRequest& request) {
   return HttpRequest{std::string(action->method), target.append(action->suffix), {}, json::serialize(body)};
 }
 
+// The main call commits a move out of its breakout first, as a recall, since only that call can order it
+// against its moderator's demotion. The breakout's own commit then moves those who have joined it directly.
+// `CreateApiRequest` must have accepted `request`.
+std::optional<HttpRequest> CreateRecall(const ModeratorRequest& request) {
+  if (request.breakout_id.empty() ||
+      *QualifyRelatedCall(request.call_id, request.breakout_id) == request.call_id)
+    return std::nullopt;
+  json::object body = *ParseJsonObject(request.body, "body");
+  json::array recalls;
+  for (const json::value& move : body["moves"].is_array() ? body["moves"].get_array() : json::array()) {
+    const json::value* name = move.is_object() ? move.get_object().if_contains("call_id") : nullptr;
+    if (name != nullptr && name->is_string() &&
+        *QualifyRelatedCall(request.call_id, name->get_string()) == request.call_id)
+      recalls.push_back(move);
+  }
+  if (recalls.empty()) return std::nullopt;
+  body["moves"] = std::move(recalls);
+  body["moderator_id"] = ToInteger(request.moderator_id);
+  return HttpRequest{"POST", fmt::format("/v1/calls/{}/moves", request.call_id), {}, json::serialize(body)};
+}
+
 Result<std::string> ReadResponse(const HttpResponse& response, bool has_result) {
   if (response.status == 200) return has_result ? response.body : "";
   const Result<json::object> body = ParseJsonObject(response.body, "the API's response");
@@ -134,9 +149,15 @@ ModeratorRequestHandler CreateModeratorRequestHandler(
     Result<HttpRequest> api_request = CreateApiRequest(request);
     if (!api_request) return callback(api_request.GetError());
     api_request->authorization = fmt::format("Bearer {}", api_key.GetCurrentKey());
-    handle_request(*std::move(api_request),
-                   [callback = std::move(callback), has_result = request.action.ends_with("dial")](
-                       const HttpResponse& response) { callback(ReadResponse(response, has_result)); });
+    const auto respond = [callback = std::move(callback), has_result = request.action.ends_with("dial")](
+                             const HttpResponse& response) { callback(ReadResponse(response, has_result)); };
+    std::optional<HttpRequest> recall = CreateRecall(request);
+    if (!recall) return handle_request(*std::move(api_request), respond);
+    recall->authorization = api_request->authorization;
+    handle_request(*std::move(recall),
+                   [handle_request, respond, move = *std::move(api_request)](const HttpResponse& response) {
+                     response.status == 200 ? handle_request(move, respond) : respond(response);
+                   });
   };
 }
 

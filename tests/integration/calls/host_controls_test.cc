@@ -1,6 +1,5 @@
 #include <boost/json/value_to.hpp>
 
-#include "testing/known_issue.h"
 #include "tests/integration/calls/host_controls_test_support.h"
 #include "tests/integration/cells/cell_test_support.h"
 
@@ -405,7 +404,8 @@ TEST_F(HostControlsTest, ResumeTokenOfABreakoutPassesNoBarrierAfterALeave) {
   Patch("", R"({"has_waiting_room": true})");
   bob.SetResumeToken(breakout_token);
   Reconnect(bob, 2);
-  EXPECT_TRUE(IsWaiting(bob));
+  EXPECT_FALSE(bob.is_open);
+  EXPECT_THAT(ListIdentities("call"), IsEmpty());
 
   for (const char* call_id : {"call", "breakout"})
     RequestJson("POST", fmt::format("/v1/calls/{}/end", call_id));
@@ -520,15 +520,15 @@ TEST_F(RegionalHostControlsTest, MoveToACallWhoseCellIsDownIsRefusedWithoutEffec
   EXPECT_THAT(ListIdentities("call"), ElementsAre("guest"));
 }
 
-TEST_F(RegionalHostControlsTest, KnownIssueParticipantLearnsThatTheCellOfItsDestinationHasFailed) {
+TEST_F(RegionalHostControlsTest, ParticipantLearnsThatTheCellOfItsDestinationHasFailed) {
   RequestJson("POST", "/v1/calls", R"({"call_id": "call", "home_region": "eu"})");
   RequestJson("POST", "/v1/calls", R"({"call_id": "breakout", "home_region": "us"})");
   ScriptedParticipant& guest = JoinAs(Role::kGuest, "guest", 0);
   RequestJson("POST", "/v1/calls/call/participants/guest/move", R"({"call_id": "breakout"})");
   cluster_.KillCell(kUsNode / 5);
-  world_.RunFor(15s);
-  ExpectKnownIssue("HOST-3", !guest.is_open || !guest.FindLastMessage("moved").is_null());
-  EXPECT_TRUE(world_.RunUntil([&] { return !guest.is_open; }, 55s));
+  world_.RunFor(4s);
+  EXPECT_FALSE(guest.FindLastMessage("interrupted").is_null());
+  EXPECT_TRUE(world_.RunUntil([&] { return !guest.is_open; }, 66s));
 }
 
 TEST_F(RegionalHostControlsTest, MovesOfAnAbsentIdentityAreOrderedAcrossCells) {

@@ -114,6 +114,33 @@ TEST_F(LobbyTest, PreviewSaysThatAGuestWaitsOnlyIfItsJoinWould) {
   EXPECT_TRUE(is_waiting("bob"));
 }
 
+TEST_F(LobbyTest, PreviewDescribesTheCallThatAJoinWouldEnter) {
+  const auto move = [&](const std::string& source, const std::string& destination) {
+    RequestJson("POST", "/v1/calls/" + source + "/participants/bob/move",
+                R"({"call_id": ")" + destination + "\"}");
+  };
+  Join("alice", 0);
+  RequestJson("POST", "/v1/recordings", R"({"call_id": "second"})");
+  move("call", "first");
+  move("first", "second");
+  const json::value preview = FetchPreview(CreateToken("bob"));
+  EXPECT_EQ(preview.at("recording"), true);
+  EXPECT_EQ(preview.at("participant_count"), 0);
+
+  for (const std::string call_id : {"first", "second"})
+    RequestJson("POST", "/v1/calls/" + call_id + "/participants/bob/remove");
+  EXPECT_EQ(FetchPreview(CreateToken("bob")).at("participant_count"), 1);
+}
+
+TEST_F(LobbyTest, PreviewReportsALockAndALimitAsAJoinWould) {
+  Join("alice", 0);
+  RequestJson("PATCH", "/v1/calls/call", R"({"has_waiting_room": true, "max_participants": 1})");
+  EXPECT_EQ(FetchPreview(CreateToken("bob")).at("reason"), "call_full");
+  RequestJson("PATCH", "/v1/calls/call", R"({"is_locked": true})");
+  EXPECT_EQ(FetchPreview(CreateToken("bob")).at("reason"), "call_locked");
+  EXPECT_EQ(FetchPreview(CreateToken("alice")).at("type"), "preview");
+}
+
 TEST_F(LobbyTest, PreviewWithoutEtcdIsIncompleteAndAssumesRecording) {
   RequestJson("POST", "/v1/recordings", R"({"call_id": "call"})");
   world_.GetMetadataService().SetAvailable(false);

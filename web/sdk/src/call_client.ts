@@ -572,6 +572,7 @@ export class CallClient {
         this.standby.start(false);
         return this.listener.onMessage(message);
       case "access":
+      case "notices":
       case "moderation":
       case "participants":
       case "late_tiles":
@@ -727,6 +728,7 @@ export class CallClient {
     if (this.hasLeft) return;
     const failure = error instanceof RondeError ? error : new RondeError("internal", error.message);
     this.admission?.reject(failure);
+    this.requests.close(failure.reason);
     this.leave();
     if (!this.admission) this.listener.onFailed(failure);
   }

@@ -10,6 +10,7 @@ const MIN_OVERLAP_MS = 1500;
 const MAX_OVERLAP_MS = 4000;
 // An element shows the next frame of its new track, so that track may be one frame behind.
 const MAX_LAG_US = 34_000;
+const CALL_MESSAGE_TYPES: ReadonlySet<string> = new Set(["call", "participants", "moderation", "data"]);
 
 function hasCaughtUp(position: Position | undefined, shownPosition: Position | undefined): boolean {
   if (!shownPosition) return true;
@@ -33,6 +34,9 @@ export class Handover {
       (message) => {
         if (message.type === "slot_timing") return media.addSlotTiming(message);
         if (message.type === "slots") this.slots = message.slots;
+        // A participant who is sent to the waiting room must not get the call's state from before.
+        if (message.type === "access" && message.access.is_waiting)
+          this.heldMessages = this.heldMessages.filter(({ type }) => !CALL_MESSAGE_TYPES.has(type));
         // A message replaces the previous one of its type. No layer is paused before the commit.
         this.heldMessages = this.heldMessages.filter(({ type }) => type !== message.type);
         this.heldMessages.push(message);

@@ -5,6 +5,7 @@ import type { ModerationState, Request, SourceKind } from "./protocol.js";
 import { convertToParticipantInfo, type ParticipantInfo } from "./remote_participant.js";
 
 const BREAKOUT_SEPARATOR = ".breakout-";
+const MAX_MOVES_PER_REQUEST = 500;
 
 export interface CallChange {
   /** Turning it off admits everybody who waits. */
@@ -68,7 +69,7 @@ export class Moderation {
 
   /** @internal */
   constructor(
-    private readonly sendRequest: (request: Request) => Promise<unknown>,
+    private readonly sendRequest: (request: Request, callId?: string) => Promise<unknown>,
     private readonly getSelf: () => { callId: string; identity: string },
   ) {}
 
@@ -134,48 +135,35 @@ export class Moderation {
     return this.runDialAction("cancel_dial", { dial_id: id });
   }
 
-  endCall(): Promise<void> {
-    return this.runAction("end", {});
+  /** In a main call, it also disconnects those in the breakouts. */
+  async endCall(): Promise<void> {
+    try {
+      await this.runAction("end", {});
+    } catch (error) {
+      if (!(error instanceof RondeError) || error.reason !== "call_ended") throw error;
+    }
   }
 
   /** Each destination is the main call or one of its breakouts. See `getBreakoutId`. */
   async moveParticipants(destinations: Iterable<readonly [identity: string, callId: string]>): Promise<void> {
     const moves = [...destinations].map(([identity, call_id]) => ({ identity, call_id }));
     const isOwn = ({ identity }: { identity: string }) => identity === this.getSelf().identity;
+    const { callId } = this.getSelf();
     // The moderator's own move ends the session that authorizes the others.
     for (const group of [moves.filter((move) => !isOwn(move)), moves.filter(isOwn)])
-      if (group.length > 0) await this.runAction("move", { moves: group });
+      if (group.length > 0)
+        await this.sendRequest({ type: "moderate", action: "move", body: { moves: group } }, callId);
   }
 
   /** For a moderator in the main call: moves everybody in `destinations` back. */
   async closeBreakouts(): Promise<void> {
     const { callId } = this.getSelf();
     const entries = [...this.destinations].filter(([, destination]) => getMainCallId(destination) === callId);
-    const recallFrom = (breakoutId: string) =>
-      this.recallParticipants(
-        breakoutId,
-        entries.filter(([, destination]) => destination === breakoutId).map(([identity]) => identity),
-      );
-    await Promise.all([...new Set(entries.map(([, destination]) => destination))].map(recallFrom));
-    // Whoever has left a breakout does not return, and would stay in `destinations`.
-    await this.moveParticipants(entries.map(([identity]) => [identity, callId]));
-  }
-
-  private async recallParticipants(breakoutId: string, identities: string[]): Promise<void> {
-    const { callId } = this.getSelf();
-    const moves = identities.map((identity) => ({ identity, call_id: callId }));
-    try {
-      await this.sendRequest({ type: "moderate", action: "move", call_id: breakoutId, body: { moves } });
-    } catch (error) {
-      if (!(error instanceof RondeError) || error.code !== "conflict") throw error;
-      // One identity that was removed from the breakout or moved out of it fails the whole request.
-      if (identities.length > 1) {
-        for (const identity of identities) await this.recallParticipants(breakoutId, [identity]);
-        return;
-      }
-      const nextId = / was moved to call_id=(\S+): move it from there$/.exec(error.message)?.[1];
-      if (nextId !== undefined && getMainCallId(nextId) === callId)
-        await this.recallParticipants(nextId, identities);
+    for (let index = 0; index < entries.length; index += MAX_MOVES_PER_REQUEST) {
+      const moves = entries
+        .slice(index, index + MAX_MOVES_PER_REQUEST)
+        .map(([identity]) => ({ identity, call_id: callId }));
+      await this.sendRequest({ type: "moderate", action: "move", body: { moves } }, callId);
     }
   }
 

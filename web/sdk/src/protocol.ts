@@ -105,15 +105,18 @@ export type RefusalReason =
 
 export type RecordingFault = "no_writer" | "no_encoder" | "storage_unavailable" | "metadata_unavailable";
 
-export interface CallState {
-  participant_count: number;
-  active_speaker: number | null;
+export interface Notices {
   recording: boolean;
   streaming?: boolean;
+  audio_feed?: boolean;
+}
+
+export interface CallState extends Notices {
+  participant_count: number;
+  active_speaker: number | null;
   recording_fault?: RecordingFault | null;
   camera_codec?: "h264" | null;
   pinned?: number[];
-  audio_feed?: boolean;
   sources: { source: string }[];
 }
 
@@ -161,11 +164,11 @@ export type Request =
 export type Response = { request_id: number } & (
   | { type: "done"; result?: object }
   | { type: "roster"; participant_count: number; participants: RosterEntry[] }
-  | { type: "error"; code: string; message: string }
+  | { type: "error"; code: string; message: string; cause?: RefusalReason | "control_plane_unavailable" }
 );
 
 export type ClientMessage =
-  | (Request & { request_id: number })
+  | (Request & { request_id: number; expected_call_id: string })
   | ({
       type: "join";
       version: number;
@@ -207,6 +210,7 @@ export type CallMessage =
       sequence?: { sequencer: string; number: number };
     }
   | { type: "access"; access: Access }
+  | ({ type: "notices" } & Notices)
   | ({ type: "moderation" } & ModerationState)
   | { type: "moved"; call_id: string; participant_id: number }
   | { type: "muted"; kinds: SourceKind[] }

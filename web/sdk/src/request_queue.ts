@@ -1,5 +1,5 @@
 import { RondeError } from "./error.js";
-import type { ClientMessage, Request, Response } from "./protocol.js";
+import type { ClientMessage, RefusalReason, Request, Response } from "./protocol.js";
 
 // Leaves room for views and pings below the node's limit of 50 messages per second.
 const SEND_INTERVAL_MS = 50;
@@ -8,6 +8,7 @@ const MAX_PENDING_COUNT = 256;
 
 interface PendingRequest {
   request: Request;
+  callId: string;
   isSent: boolean;
   resolve(response: Response): void;
   reject(error: RondeError): void;
@@ -21,11 +22,12 @@ export class RequestQueue {
   private conformingTime = 0;
   private timer: number | undefined;
 
-  addRequest(request: Request): Promise<Response> {
+  /** The request has no effect in another call than `callId`. */
+  addRequest(request: Request, callId: string): Promise<Response> {
     return new Promise((resolve, reject) => {
       if (this.pendingById.size >= MAX_PENDING_COUNT)
         throw new RondeError("resource_exhausted", `${MAX_PENDING_COUNT} requests are pending already`);
-      this.pendingById.set(++this.lastRequestId, { request, isSent: false, resolve, reject });
+      this.pendingById.set(++this.lastRequestId, { request, callId, isSent: false, resolve, reject });
       this.sendRequests();
     });
   }
@@ -33,8 +35,19 @@ export class RequestQueue {
   handleResponse(response: Response): void {
     const pending = this.pendingById.get(response.request_id);
     this.pendingById.delete(response.request_id);
-    if (response.type === "error") pending?.reject(new RondeError(response.code, response.message));
-    else pending?.resolve(response);
+    if (response.type !== "error") return pending?.resolve(response);
+    const reason =
+      response.cause === "removed" || response.cause === "call_ended" ? response.cause : undefined;
+    pending?.reject(new RondeError(response.code, response.message, reason));
+  }
+
+  /** Rejects the unsent requests of the earlier calls. The node refuses those that are on their way. */
+  handleMove(callId: string): void {
+    const message = `the participant was moved to call_id=${callId} since this request was made`;
+    for (const [request_id, pending] of this.pendingById) {
+      if (!pending.isSent && pending.callId !== callId)
+        this.handleResponse({ type: "error", request_id, code: "conflict", message });
+    }
   }
 
   pause(): void {
@@ -53,16 +66,22 @@ export class RequestQueue {
     this.sendRequests();
   }
 
-  close(): void {
+  close(reason?: RefusalReason): void {
     this.pause();
-    this.rejectRequests(() => true);
+    this.rejectRequests(() => true, reason);
   }
 
-  private rejectRequests(isRejected: (pending: PendingRequest) => boolean): void {
+  private rejectRequests(isRejected: (pending: PendingRequest) => boolean, cause?: RefusalReason): void {
     for (const [request_id, pending] of this.pendingById) {
       const message = `the connection closed before the node answered the ${pending.request.type} request`;
       if (isRejected(pending))
-        this.handleResponse({ type: "error", request_id, code: "unavailable", message });
+        this.handleResponse({
+          type: "error",
+          request_id,
+          code: "unavailable",
+          message,
+          ...(cause && { cause }),
+        });
     }
   }
 
@@ -77,7 +96,7 @@ export class RequestQueue {
       }
       this.conformingTime = Math.max(this.conformingTime, now) + SEND_INTERVAL_MS;
       pending.isSent = true;
-      this.send({ ...pending.request, request_id });
+      this.send({ ...pending.request, request_id, expected_call_id: pending.callId });
     }
   }
 }

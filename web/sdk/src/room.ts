@@ -12,7 +12,9 @@ import type {
   CallMessage,
   CallState,
   Joined,
+  Notices,
   RecordingFault,
+  RefusalReason,
   Request,
   Response,
   SourceKind,
@@ -45,10 +47,10 @@ export class Room extends EventEmitter<RoomEvents> {
   state: ConnectionState = "new";
   /** Set by `connect`. A move changes it. */
   callId = "";
-  /** Whoever waits gets no media, participants or data, and sends none. */
+  /** Whoever waits gets no media, participants or data, and sends none. It is told of a recording or a stream. */
   isWaiting = false;
   readonly moderation = new Moderation(
-    (request) => this.sendRequest(request),
+    (request, callId) => this.sendRequest(request, callId),
     () => ({ callId: this.callId, identity: this.localParticipant.identity }),
   );
   /** The node that serves this participant. */
@@ -76,6 +78,7 @@ export class Room extends EventEmitter<RoomEvents> {
   private readonly listenerLifetime = new AbortController();
   private readonly errorsByKind = new Map<SourceKind, string>();
   private client: CallClient | undefined;
+  private closeReason: RefusalReason | undefined;
   private view: View | undefined;
   private callState: CallState | undefined;
   private audioElements: HTMLAudioElement[] = [];
@@ -215,13 +218,14 @@ export class Room extends EventEmitter<RoomEvents> {
     return this.client?.getStats();
   }
 
-  private sendRequest(request: Request): Promise<Response> {
+  private sendRequest(request: Request, callId = this.callId): Promise<Response> {
     if (!this.client || this.state === "new" || this.state === "disconnected")
       throw new RondeError(
         "unavailable",
         `cannot send a ${request.type} request in a room with state=${this.state}`,
+        this.closeReason,
       );
-    return this.client.requests.addRequest(request);
+    return this.client.requests.addRequest(request, callId);
   }
 
   private handleConnected(joined: Joined, media: MediaConnection): void {
@@ -295,6 +299,8 @@ export class Room extends EventEmitter<RoomEvents> {
         );
       case "access":
         return this.applyLocalAccess(message.access);
+      case "notices":
+        return this.clearCall(message);
       case "moderation":
         this.moderation.applyState(message);
         return this.runAfterConnect(() => this.emit("moderationChanged"));
@@ -319,7 +325,7 @@ export class Room extends EventEmitter<RoomEvents> {
     const hasChanged = applyAccess(local, access);
     for (const { kind } of Object.values(local.sources))
       if (!local.canPublishSource(kind)) local.publishTrack(kind, null);
-    if (isWaiting && !wasWaiting) this.clearCall();
+    if (isWaiting && !wasWaiting) this.clearCall(this.callState);
     if (!local.permissions.isModerator) this.moderation.applyState(undefined);
     if (hasChanged) this.runAfterConnect(() => this.emit("participantUpdated", local));
     if (isWaiting !== wasWaiting) this.runAfterConnect(() => this.emit("waitingChanged", isWaiting));
@@ -328,15 +334,25 @@ export class Room extends EventEmitter<RoomEvents> {
   private handleMove(callId: string, participantId: number): void {
     this.callId = callId;
     this.localParticipant.id = participantId;
+    this.client?.requests.handleMove(callId);
     for (const kind of this.errorsByKind.keys()) this.setLocalTrackError(kind, undefined);
     this.clearCall();
     this.runAfterConnect(() => this.emit("moved", callId));
   }
 
-  private clearCall(): void {
+  private clearCall(
+    { recording, streaming = false, audio_feed = false }: Notices = { recording: false },
+  ): void {
     this.participants.removeAll();
     this.moderation.applyState(undefined);
-    this.applyCallState({ participant_count: 0, active_speaker: null, recording: false, sources: [] });
+    this.applyCallState({
+      participant_count: 0,
+      active_speaker: null,
+      recording,
+      streaming,
+      audio_feed,
+      sources: [],
+    });
     this.emit("lateTilesChanged", []);
   }
 
@@ -395,6 +411,7 @@ export class Room extends EventEmitter<RoomEvents> {
   private close(error: RondeError | undefined): void {
     if (this.state === "disconnected") return;
     this.state = "disconnected";
+    this.closeReason = error?.reason;
     this.listenerLifetime.abort();
     this.client?.leave();
     for (const { kind } of Object.values(this.localParticipant.sources))

@@ -116,7 +116,7 @@ export class SignallingConnection {
                 answer.message,
                 "reason" in answer ? answer.reason : undefined,
                 "retry_after_ms" in answer ? answer.retry_after_ms : undefined,
-                "cause" in answer ? answer.cause : undefined,
+                "request_id" in answer ? undefined : answer.cause,
               ),
             );
         },

@@ -1,0 +1,15 @@
+#pragma once
+
+#include "call/state/call_commands.h"
+
+namespace ronde {
+
+// Returns the unconfirmed updates of the main call `call_id`.
+std::vector<BreakoutUpdate> ListPendingUpdates(const CallId& call_id, const CallRecord& record);
+
+// Returns the updates that must follow the commit of `command`: in a main call the pending ones that its
+// answer waits for, and in a breakout those for the identities that have moved on.
+std::vector<BreakoutUpdate> ListNextUpdates(const CallId& call_id, const CallRecord& record,
+                                            const ChangeSettings& command);
+
+}  // namespace ronde

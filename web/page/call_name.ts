@@ -1,0 +1,7 @@
+import { getBreakoutName } from "../sdk/src/index.js";
+
+/** Returns how the page names `callId` to somebody who has been moved. */
+export function formatCallName(callId: string): string {
+  const breakoutName = getBreakoutName(callId);
+  return breakoutName === undefined ? "the main call" : `breakout ${breakoutName}`;
+}
