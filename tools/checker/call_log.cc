@@ -213,12 +213,17 @@ HostedCallLog CreateHostedCallLog(const HostScript& script, const HostScriptHist
   }
   for (const HostChangeRecord& change : history.changes) {
     const HostStep& step = change.step;
-    if (step.subjects.empty() && call_index == 0) lower_time(log.update_time, step.time);
+    if (step.action == HostAction::kEnd) {
+      lower_time(log.end_time, step.time);
+    } else if (step.subjects.empty() && call_index == 0) {
+      lower_time(log.update_time, step.time);
+    }
     for (const auto& [name, destination] : step.subjects) {
       HostedIdentityLog& identity = log.identities[name];
-      if (step.action != HostAction::kMove) {
-        lower_time(identity.update_time, step.time);
-      } else if (destination != call_index) {
+      if (step.action == HostAction::kRemove) lower_time(identity.removal_time, step.time);
+      if (step.action != HostAction::kMove) lower_time(identity.update_time, step.time);
+      if (step.action != HostAction::kMove && !IsRecall(step.action)) continue;
+      if (destination != call_index) {
         lower_time(identity.move_time, step.time);
       } else if (std::multiset<RunTime>& times = entry_times[name]; !times.empty()) {
         lower_time(identity.entry_time, std::max(step.time, *times.begin()));

@@ -80,13 +80,15 @@ struct HostedIdentityLog {
   RunTime second_entry_time = RunTime::max();  // Of a further join or move.
   RunTime move_time = RunTime::max();          // Of a move to another call.
   RunTime disconnect_time = RunTime::max();    // Of the end of a connection.
-  RunTime update_time = RunTime::max();        // Of any other step of the host.
-  bool was_in_call = false;                    // A client was told so.
+  RunTime removal_time = RunTime::max();
+  RunTime update_time = RunTime::max();  // Of any other step of the host.
+  bool was_in_call = false;              // A client was told so.
 };
 
 struct HostedCallLog {
   std::map<std::string, HostedIdentityLog> identities;
   RunTime update_time = RunTime::max();  // Of the first change of the call's entry policy.
+  RunTime end_time = RunTime::max();     // Of the first end of the main call.
 };
 
 struct CallLog {

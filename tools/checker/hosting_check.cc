@@ -9,23 +9,35 @@ namespace {
 namespace json = boost::json;
 using enum HostAction;
 
+// Returns the time after which no attempt of `change` can take effect.
+RunTime GetFinalTime(const HostChangeRecord& change) {
+  return change.has_unknown_attempt ? RunTime::max() : change.confirm_time.value_or(change.refusal_time);
+}
+
 struct HostedIdentity {
   FlagHistory is_demoted;
   FlagHistory is_hidden;
   FlagHistory is_blocked;
   FlagHistory is_waiting;
-  // Each with the index of its destination. One is sent only after the previous one is confirmed.
+  FlagHistory is_removed;
+  // The moves and recalls in the order of sending, each with the index of its destination.
   std::vector<std::pair<const HostChangeRecord*, int>> moves;
+  bool was_moved = false;
   RunTime first_admission_time = RunTime::max();  // When an admission or a move was first sent.
   std::vector<const ClientHistory*> clients;
 
   // Returns the indexes of the calls that it can be in at some time of [start, end].
   std::set<int> ListPossibleCalls(RunTime start, RunTime end) const {
-    std::set<int> call_indexes{0};
+    std::optional<RunTime> last_send_time;  // Of those that were confirmed by `start`.
     for (const auto& [move, destination] : moves) {
-      if (move->step.time > end) break;
-      if (move->confirm_time && *move->confirm_time <= start) call_indexes.clear();
-      call_indexes.insert(destination);
+      if (move->confirm_time && *move->confirm_time <= start) last_send_time = move->step.time;
+    }
+    std::set<int> call_indexes;
+    if (!last_send_time) call_indexes.insert(0);
+    for (const auto& [move, destination] : moves) {
+      const bool has_no_effect = !move->refusal.empty() && !move->has_unknown_attempt && !move->confirm_time;
+      if (move->step.time <= end && GetFinalTime(*move) >= last_send_time && !has_no_effect)
+        call_indexes.insert(destination);
     }
     return call_indexes;
   }
@@ -35,12 +47,14 @@ class HostScriptCheck {
  public:
   HostScriptCheck(const HostScript& script, const HostScriptHistory& history, RunFindings& findings)
       : script_(script), history_(history), findings_(findings) {
-    for (const HostChangeRecord& change : history.changes) AddChange(change);
-    for (const ScriptClientRecord& client : history.clients) {
+    // An end applies to all of them.
+    for (const ScriptClientRecord& client : history.clients)
       identities_[client.identity].clients.push_back(&client.history);
-      for (const ConnectionRecord& connection : client.history.connections)
-        names_[connection.participant_id] = client.identity;
+    for (const HostChangeRecord& change : history.changes) {
+      for (const auto& subject : change.step.subjects) identities_.try_emplace(subject.first);
     }
+    for (const HostChangeRecord& change : history.changes) AddChange(change);
+    for (const auto& [name, identity] : identities_) AddSessions(name, identity);
     for (auto& [name, identity] : identities_) {
       if (identity.clients.empty()) continue;
       // It waits from its first join on, if nothing can have let it in before that was committed.
@@ -71,7 +85,11 @@ class HostScriptCheck {
                 "is listed at the end in a call that it was moved out of");
       }
       Require(listing_count <= 1, end_time, name, "is in two calls at the end");
-      if (history_.running_identities.contains(name) && HasOwnSession(identity))
+      if (!identity.is_removed.IsPossible(false, end_time, end_time) ||
+          !is_ended_.IsPossible(false, end_time, end_time))
+        Require(listing_count == 0, end_time, name, "is listed after its removal or the end");
+      if (history_.running_identities.contains(name) && HasOwnSession(identity) &&
+          !CanBeExpelled(identity, end_time))
         Require(listing_count > 0, end_time, name, "has joined, and is in no call at the end");
     }
   }
@@ -90,10 +108,11 @@ class HostScriptCheck {
       if (event.at("reason") == "replaced") replaced_name_ = name;
       return void(open_names_.erase(name));
     }
-    if (identities_[name].moves.empty() && event.at("is_resumed") == false && !is_replacement) {
+    if (!identities_[name].was_moved && event.at("is_resumed") == false && !is_replacement) {
       Require(limit_ == 0 || open_names_.size() < limit_, time, name, "has joined beyond max_participants");
-      Require(!is_locked_in_events_ || joined_names_.contains(name), time, name,
-              "has first joined during a lock");
+      // An end clears the lock without an event.
+      Require(!is_locked_in_events_ || joined_names_.contains(name) || is_ended_.IsPossible(true, 0s, time),
+              time, name, "has first joined during a lock");
     }
     open_names_.insert(name);
     joined_names_.insert(name);
@@ -122,14 +141,60 @@ class HostScriptCheck {
   }
 
  private:
+  struct Sender {
+    std::string name;
+    RunTime expulsion_time;
+  };
+
   void Require(bool holds, RunTime time, std::string_view name, std::string_view problem) {
     findings_.hosting.CheckFact(
         holds, time, [&] { return fmt::format("call={} identity={} {}", script_.call_id, name, problem); });
   }
 
+  // A call refuses to move an identity that was removed, or recalled from it, while the move was in flight.
+  bool IsOvertakenMove(const HostChangeRecord& move) const {
+    return move.step.action == kMove &&
+           std::ranges::any_of(history_.changes, [&](const HostChangeRecord& other) {
+             return IsRecall(other.step.action) && other.step.time >= move.step.time &&
+                    other.step.time <= move.refusal_time &&
+                    std::ranges::any_of(other.step.subjects, [&](const auto& subject) {
+                      return std::ranges::count(move.step.subjects, subject.first,
+                                                &std::pair<std::string, int>::first) > 0;
+                    });
+           });
+  }
+
+  // A session begins with an answered join with a token. It lasts through resumes and moves, and until the
+  // first removal or end that was sent after that answer.
+  void AddSessions(const std::string& name, const HostedIdentity& identity) {
+    RunTime expulsion_time = RunTime::max();
+    for (const ClientHistory* client : identity.clients) {
+      for (const ConnectionRecord& connection : client->connections) {
+        if (!connection.is_resume && connection.joined_time) {
+          expulsion_time = std::min(identity.is_removed.FindConfirmedSet(*connection.joined_time),
+                                    is_ended_.FindConfirmedSet(*connection.joined_time));
+        }
+        expulsion_times_[&connection] = expulsion_time;
+        if (connection.joined_time) senders_[connection.participant_id] = {name, expulsion_time};
+      }
+    }
+  }
+
+  // Whether a removal or an end can have followed its last join with a token.
+  bool CanBeExpelled(const HostedIdentity& identity, RunTime end_time) const {
+    RunTime join_time{};
+    for (const ClientHistory* client : identity.clients) {
+      for (const ConnectionRecord& connection : client->connections) {
+        if (!connection.is_resume && connection.joined_time) join_time = connection.attempt_time;
+      }
+    }
+    return identity.is_removed.IsPossible(true, join_time, end_time) ||
+           is_ended_.IsPossible(true, join_time, end_time);
+  }
+
   void AddChange(const HostChangeRecord& change) {
     const HostStep& step = change.step;
-    Require(change.refusal.empty(), step.time, "-",
+    Require(change.refusal.empty() || IsOvertakenMove(change), step.time, "-",
             fmt::format("{} was refused: {}", GetName(step.action), change.refusal));
     const auto add_write = [&](FlagHistory& flag, bool value, bool is_optional = false) {
       if (change.confirm_time) flag.AddWrite({value, step.time, *change.confirm_time, is_optional});
@@ -138,15 +203,28 @@ class HostScriptCheck {
     if (step.action == kOpenWaitingRoom) add_write(has_waiting_room_, true);
     if (step.action == kLock || step.action == kUnlock) add_write(is_locked_, step.action == kLock);
     if (step.action == kLimit || step.action == kUnlimit) add_write(is_limited_, step.action == kLimit);
+    if (step.action == kEnd || step.action == kReopen) add_write(is_ended_, step.action == kEnd);
+    if (step.action == kEnd) {
+      add_write(is_locked_, false);
+      for (auto& [name, identity] : identities_) {
+        for (FlagHistory* flag :
+             {&identity.is_demoted, &identity.is_hidden, &identity.is_blocked, &identity.is_waiting})
+          add_write(*flag, false);
+        identity.moves.emplace_back(&change, 0);
+      }
+    }
     for (const auto& [name, destination] : step.subjects) {
       HostedIdentity& identity = identities_[name];
+      if (step.action == kRemove || step.action == kReadmit)
+        add_write(identity.is_removed, step.action == kRemove);
       if (step.action == kDemote || step.action == kPromote)
         add_write(identity.is_demoted, step.action == kDemote);
       if (step.action == kHide || step.action == kShow) add_write(identity.is_hidden, step.action == kHide);
       if (step.action == kBlock || step.action == kUnblock)
         add_write(identity.is_blocked, step.action == kBlock);
       if (step.action == kSendToWaitingRoom) add_write(identity.is_waiting, true);
-      if (step.action == kMove) identity.moves.emplace_back(&change, destination);
+      if (step.action == kMove || IsRecall(step.action)) identity.moves.emplace_back(&change, destination);
+      identity.was_moved |= step.action == kMove;
       if (step.action != kAdmit && step.action != kMove) continue;
       add_write(identity.is_waiting, false, /*is_optional=*/step.action == kMove);
       identity.first_admission_time = std::min(identity.first_admission_time, step.time);
@@ -162,10 +240,17 @@ class HostScriptCheck {
     const HostedIdentity& viewer = identities_[client.identity];
     require(viewer.is_waiting.IsPossible(false, start, end), "got a frame in the waiting room");
     require(viewer.is_blocked.IsPossible(false, start, end), "got a frame without can_subscribe");
-    const auto name = names_.find(client.history.streams[frame.stream_index].source.participant_id);
-    require(name != names_.end(), "got a frame from outside the script");
-    if (name == names_.end()) return;
-    const HostedIdentity& sender = identities_[name->second];
+    require(is_ended_.IsPossible(false, start, end), "got a frame after the end");
+    require(viewer.is_removed.IsPossible(false, start, end), "got a frame after its removal");
+    require(start < expulsion_times_.at(&client.history.connections.at(frame.connection_index)),
+            "got a frame in a session from before a removal or an end");
+    const auto source = senders_.find(client.history.streams[frame.stream_index].source.participant_id);
+    require(source != senders_.end(), "got a frame from outside the script");
+    if (source == senders_.end()) return;
+    const HostedIdentity& sender = identities_[source->second.name];
+    require(sender.is_removed.IsPossible(false, start, end), "got a frame of someone who was removed");
+    require(start < source->second.expulsion_time,
+            "got a frame of a session from before a removal or an end");
     require(sender.is_waiting.IsPossible(false, start, end), "got a frame of someone who waits");
     require(sender.is_demoted.IsPossible(false, start, end), "got a frame of someone without can_publish");
     require(sender.is_hidden.IsPossible(false, start, end), "got a frame of someone who is hidden");
@@ -183,6 +268,9 @@ class HostScriptCheck {
     };
     if (message.type == "error") {
       require(message.detail.empty() ||
+                  (message.detail == "removed" &&
+                   identities_[client.identity].is_removed.IsPossible(true, 0s, message.time)) ||
+                  (message.detail == "call_ended" && is_ended_.IsPossible(true, 0s, message.time)) ||
                   (message.detail == "call_locked" && is_locked_.IsPossible(true, start, message.time)) ||
                   (message.detail == "call_full" && is_limited_.IsPossible(true, start, message.time)),
               "was refused without a cause as " + message.detail);
@@ -234,7 +322,9 @@ class HostScriptCheck {
   const HostScriptHistory& history_;
   RunFindings& findings_;
   std::map<std::string, HostedIdentity> identities_;
-  std::map<ParticipantId, std::string> names_;
+  std::map<ParticipantId, Sender> senders_;
+  std::map<const ConnectionRecord*, RunTime> expulsion_times_;
+  FlagHistory is_ended_;
   FlagHistory has_waiting_room_;
   FlagHistory is_locked_;
   FlagHistory is_limited_;

@@ -160,7 +160,9 @@ class WebhookCheck {
     Require(has_participant_, event, "ends a meeting that nobody joined");
     Require(open_participants_.empty(), event, "precedes a participant's leave");
     if (event.reason == "call_ended")
-      return Require(log_.is_ended.IsPossible(true, 0s, event.time), event, "was not requested");
+      return Require(
+          log_.hosted ? log_.hosted->end_time <= event.time : log_.is_ended.IsPossible(true, 0s, event.time),
+          event, "was not requested");
     Require(event.reason == "empty", event, "has an unknown reason");
     Require(event.time >= last_leave_time_ + kEmptyCallTimeout, event,
             "arrived less than 5 s after a client's leave");
@@ -247,6 +249,10 @@ class WebhookCheck {
   void CheckHostedLeave(const HostedIdentityLog& identity, const LoggedEvent& event) {
     if (event.reason == "moved") {
       Require(identity.move_time <= event.time, event, "no move was requested");
+    } else if (event.reason == "removed") {
+      Require(identity.removal_time <= event.time, event, "no removal was requested");
+    } else if (event.reason == "call_ended") {
+      Require(log_.hosted->end_time <= event.time, event, "no end was requested");
     } else if (event.reason == "replaced") {
       Require(identity.second_entry_time <= event.time, event, "its identity had no later join");
     } else if (event.reason == "left") {

@@ -60,8 +60,9 @@ struct HostChangeRecord {
   std::optional<RunTime> confirm_time;  // When each request had succeeded.
   bool has_unknown_attempt = false;     // It may take effect at any later time.
   std::string refusal;                  // Of a request with a status from 400 to 499.
+  RunTime refusal_time = RunTime::max();
 
-  RONDE_SERIALIZE(step, confirm_time, has_unknown_attempt, refusal)
+  RONDE_SERIALIZE(step, confirm_time, has_unknown_attempt, refusal, refusal_time)
 };
 
 struct HostScriptHistory {

@@ -75,6 +75,7 @@ HostScriptRunner::HostScriptRunner(Scheduler& scheduler, ClientNetwork& network,
       environment_{scheduler, network, clock, dtls_context_, counters_, endpoints, plan_} {
   ClientIndex client_index = 0;
   for (const HostStep& step : script.steps) {
+    for (const auto& subject : step.subjects) identities_.try_emplace(subject.first);
     ScheduleAction(step.time, [this, &step, client_index] { RunStep(step, client_index); });
     if (StartsClient(step)) ++client_index;
   }
@@ -89,14 +90,60 @@ void HostScriptRunner::RunStep(const HostStep& step, ClientIndex client_index) {
   if (StartsClient(step)) return StartClient(step, client_index);
   if (step.action == kLeave) return StopClient(identities_[step.subjects.front().first]);
   if (step.action == kMove) return StartMove(step);
-  std::vector<HttpRequest> requests;
-  for (int index = 0; index <= (HasIdentity(step.action) ? script_.breakout_count : 0); ++index) {
-    const std::string suffix = HasIdentity(step.action) ? "/participants/" + step.subjects.front().first : "";
-    requests.push_back({"PATCH", fmt::format("/v1/calls/{}{}", script_.GetCallId(index), suffix), "",
-                        json::serialize(CreateBody(step.action))});
+  HasIdentity(step.action) ? ChangeIdentity(step) : ChangeMainCall(step);
+}
+
+void HostScriptRunner::ChangeIdentity(const HostStep& step) {
+  const HostAction action = step.action;
+  const std::string& name = step.subjects.front().first;
+  Identity& identity = identities_[name];
+  if (action == kReadmit && (identity.pending_count > 0 || !identity.is_removed)) return;
+  const bool is_restriction = action == kDemote || action == kHide || action == kBlock ||
+                              action == kSendToWaitingRoom || action == kRemove;
+  const int call_index =
+      step.is_in_breakout && is_restriction && identity.IsSettled() ? *identity.call_index : 0;
+  const std::string target = fmt::format("/v1/calls/{}/participants/{}", script_.GetCallId(call_index), name);
+  if (action == kRemove || action == kReadmit) {
+    identity.is_removed = action == kRemove;
+    return SendChange(step, {"POST", fmt::format("{}/{}", target, GetName(action))}, {&identity});
+  }
+  const HttpRequest request = action == kRecall
+                                  ? HttpRequest{"POST", target + "/move", "",
+                                                json::serialize(json::object{{"call_id", script_.call_id}})}
+                                  : HttpRequest{"PATCH", target, "", json::serialize(CreateBody(action))};
+  SendChange(step, request, IsRecall(action) ? std::vector{&identity} : std::vector<Identity*>());
+}
+
+void HostScriptRunner::ChangeMainCall(const HostStep& step) {
+  const std::string target = "/v1/calls/" + script_.call_id;
+  if (step.action != kEnd && step.action != kReopen)
+    return SendChange(step, {"PATCH", target, "", json::serialize(CreateBody(step.action))}, {});
+  std::vector<Identity*> identities;
+  for (auto& [name, identity] : identities_) identities.push_back(&identity);
+  if (step.action == kReopen && !is_ended_) return;
+  is_ended_ = step.action == kEnd;
+  SendChange(step,
+             is_ended_ ? HttpRequest{"POST", target + "/end"}
+                       : HttpRequest{"POST", "/v1/calls", "",
+                                     json::serialize(json::object{{"call_id", script_.call_id}})},
+             std::move(identities));
+}
+
+void HostScriptRunner::SendChange(const HostStep& step, const HttpRequest& request,
+                                  std::vector<Identity*> identities) {
+  for (Identity* identity : identities) {
+    // Two recalls have the same result in either order.
+    if (IsRecall(step.action))
+      identity->call_index =
+          identity->pending_count == 0 || identity->call_index == 0 ? std::optional(0) : std::nullopt;
+    ++identity->pending_count;
   }
   HostChangeRecord& record = history_.changes.emplace_back(HostChangeRecord{step});
-  SendRequests(requests, record, [this, &record] { record.confirm_time = clock_.GetNow(); });
+  SendRequest(request, record, [this, &record, identities = std::move(identities)] {
+    record.confirm_time = clock_.GetNow();
+    if (record.has_unknown_attempt) return;
+    for (Identity* identity : identities) --identity->pending_count;
+  });
 }
 
 void HostScriptRunner::StartClient(const HostStep& step, ClientIndex client_index) {
@@ -127,7 +174,7 @@ void HostScriptRunner::StopClient(Identity& identity) {
 void HostScriptRunner::StartMove(HostStep step) {
   std::erase_if(step.subjects, [this](const auto& subject) {
     const Identity& identity = identities_[subject.first];
-    return !identity.can_move || identity.call_index == subject.second;
+    return !identity.IsSettled() || identity.is_removed || is_ended_ || identity.call_index == subject.second;
   });
   if (step.subjects.empty()) return;
   std::map<int, json::array> departures;
@@ -135,17 +182,17 @@ void HostScriptRunner::StartMove(HostStep step) {
   for (const auto& [name, destination] : step.subjects) {
     Identity& identity = identities_[name];
     const json::object move{{"identity", name}, {"call_id", script_.GetCallId(destination)}};
-    departures[std::exchange(identity.call_index, destination)].push_back(move);
+    departures[*std::exchange(identity.call_index, destination)].push_back(move);
     if (!script_.is_measured) arrivals[destination].push_back(move);
-    identity.can_move = false;
+    ++identity.pending_count;
   }
   HostChangeRecord& record = history_.changes.emplace_back(HostChangeRecord{std::move(step)});
   SendRequests(CreateMoveRequests(script_, departures), record, [this, &record, arrivals] {
     record.confirm_time = clock_.GetNow();
     SendRequests(CreateMoveRequests(script_, arrivals), record, [this, &record] {
       // A delayed attempt could undo a later move.
-      for (const auto& subject : record.step.subjects)
-        identities_[subject.first].can_move = !record.has_unknown_attempt;
+      if (record.has_unknown_attempt) return;
+      for (const auto& subject : record.step.subjects) --identities_[subject.first].pending_count;
     });
   });
 }
@@ -166,7 +213,10 @@ void HostScriptRunner::SendRequest(const HttpRequest& request, HostChangeRecord&
   api_client_.SendAttempt(
       request, kAttemptTimeout, guard_.Bind([=, this, &record](size_t, const Result<HttpResponse>& response) {
         if (response && response->status == 200) return on_success();
-        if (response && response->status < 500) return void(record.refusal = response->body);
+        if (response && response->status < 500) {
+          record.refusal_time = clock_.GetNow();
+          return void(record.refusal = response->body);
+        }
         record.has_unknown_attempt = true;
         if (clock_.GetNow() + kRetryDelay < plan_.workload.duration)
           ScheduleAction(clock_.GetNow() + kRetryDelay,

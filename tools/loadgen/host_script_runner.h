@@ -21,14 +21,23 @@ class HostScriptRunner {
  private:
   struct Identity {
     std::unique_ptr<SyntheticClient> client;
-    int call_index = 0;
-    bool can_move = true;
+    // Where its last move or recall leads. Absent if two of them have overlapped.
+    std::optional<int> call_index = 0;
+    // Of the moves, recalls and readmissions that may still take effect.
+    int pending_count = 0;
+    bool is_removed = false;
+
+    bool IsSettled() const { return call_index && pending_count == 0; }
   };
 
   void RunStep(const HostStep& step, ClientIndex client_index);
   void StartClient(const HostStep& step, ClientIndex client_index);
   void StopClient(Identity& identity);
   void StartMove(HostStep step);
+  void ChangeIdentity(const HostStep& step);
+  void ChangeMainCall(const HostStep& step);
+  // Until `request` is confirmed, none of `identities` is moved or readmitted.
+  void SendChange(const HostStep& step, const HttpRequest& request, std::vector<Identity*> identities);
   // Repeats each request until it is answered or the run ends. `on_confirmed` runs if all have succeeded.
   void SendRequests(const std::vector<HttpRequest>& requests, HostChangeRecord& record,
                     const std::function<void()>& on_confirmed);
@@ -48,6 +57,8 @@ class HostScriptRunner {
   Counters counters_;
   const ClientEnvironment environment_;
   std::map<std::string, Identity> identities_;
+  // The main call may be ended.
+  bool is_ended_ = false;
   bool is_finished_ = false;
   CallbackGuard guard_;
 };

@@ -13,11 +13,13 @@ constexpr int kMaxStepCount = 60;
 constexpr int kBreakoutCount = 2;
 constexpr std::array<std::string_view, 4> kIdentities = {"alice", "bob", "carol", "dave"};
 // A script draws from a few groups, so that a restriction lasts long enough to meet a fault.
-const std::array<std::vector<HostAction>, 7> kActionGroups = {{{kDemote, kPromote},
+const std::array<std::vector<HostAction>, 9> kActionGroups = {{{kDemote, kPromote},
                                                                {kHide, kShow},
                                                                {kBlock, kUnblock},
                                                                {kSendToWaitingRoom, kAdmit},
-                                                               {kMove, kMove, kMove, kMove},
+                                                               {kMove, kMove, kMove, kMove, kMove, kRecall},
+                                                               {kRemove, kReadmit, kReadmit},
+                                                               {kEnd, kReopen, kReopen, kReopen},
                                                                {kLock, kUnlock},
                                                                {kLimit, kUnlimit, kLeave}}};
 
@@ -37,6 +39,8 @@ std::string GenerateRandomHostScript(simulation::RandomSource& random, int end_t
     text += fmt::format(R"(  {{ at_s = {}, action = "{}")", time_ms / 1000.0, GetName(action));
     if (HasIdentity(action)) text += fmt::format(R"(, identity = "{}")", identity);
     if (action == kMove) text += fmt::format(", to = {}", random.GenerateBelow(kBreakoutCount + 1));
+    if (HasIdentity(action) && action > kResume && random.GenerateBoolean(0.3))
+      text += ", in_breakout = true";
     text += " },\n";
   };
   add_step(kJoin, kIdentities[0]);

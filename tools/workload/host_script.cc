@@ -33,6 +33,7 @@ HostScript ReadHostScript(TomlReader& table, TimeDelta run_duration) {
     }
     const std::string identity = ReadScriptName(entry, "identity");
     const int count = static_cast<int>(entry.ReadInteger("count", 1, kMaxIdentityCount, 1));
+    step.is_in_breakout = entry.ReadBoolean("in_breakout", false);
     const bool is_move = step.action == HostAction::kMove;
     const int destination = is_move ? static_cast<int>(entry.ReadInteger("to", 0, script.breakout_count)) : 0;
     const TimeDelta interval = !is_move && entry.HasKey("over_s")

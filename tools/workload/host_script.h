@@ -21,7 +21,7 @@ enum class HostAction : uint8_t {
   kWatch,  // Likewise, without a camera.
   kLeave,
   kResume,  // A new client continues the session on another node.
-  // API requests about an identity. All but kMove go to each of the script's calls.
+  // API requests about an identity.
   kDemote,
   kPromote,
   kHide,
@@ -37,9 +37,15 @@ enum class HostAction : uint8_t {
   kUnlock,
   kLimit,  // To `HostScript::kParticipantLimit`.
   kUnlimit,
+  kEnd,
+  kReopen,
+  // Further API requests about an identity.
+  kRemove,
+  kReadmit,
+  kRecall,
 };
 
-inline constexpr std::array<std::string_view, 18> kHostActionNames = {"join",
+inline constexpr std::array<std::string_view, 23> kHostActionNames = {"join",
                                                                       "watch",
                                                                       "leave",
                                                                       "resume",
@@ -56,23 +62,37 @@ inline constexpr std::array<std::string_view, 18> kHostActionNames = {"join",
                                                                       "lock",
                                                                       "unlock",
                                                                       "limit",
-                                                                      "unlimit"};
+                                                                      "unlimit",
+                                                                      "end",
+                                                                      "reopen",
+                                                                      "remove",
+                                                                      "readmit",
+                                                                      "recall"};
 
 inline std::string_view GetName(HostAction action) {
   return kHostActionNames.at(static_cast<size_t>(action));
 }
-constexpr bool HasIdentity(HostAction action) { return action <= HostAction::kMove; }
+constexpr bool HasIdentity(HostAction action) {
+  return action <= HostAction::kMove || action >= HostAction::kRemove;
+}
+// Whether the action brings its identity, or with kEnd everybody, back to the main call.
+constexpr bool IsRecall(HostAction action) {
+  using enum HostAction;
+  return action == kRecall || action == kRemove || action == kSendToWaitingRoom || action == kEnd;
+}
 
 struct HostStep {
   TimeDelta time{};
   HostAction action{};
   // Of kMove: the index of each identity's destination. Otherwise zero.
   std::vector<std::pair<std::string, int>> subjects;
+  // A restriction goes to the breakout that its identity is in, if any, instead of the main call.
+  bool is_in_breakout = false;
 
-  RONDE_SERIALIZE(time, action, subjects)
+  RONDE_SERIALIZE(time, action, subjects, is_in_breakout)
 };
 
-// A step does not wait for the previous one, except that an identity has one move at a time.
+// A step does not wait for the previous one, except that a move or a readmission needs a known location.
 struct HostScript {
   static constexpr size_t kParticipantLimit = 2;
 
