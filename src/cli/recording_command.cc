@@ -167,10 +167,14 @@ Result<int> ExportToFile(const RecordingOptions& options) {
                                  GetText(*timeline, "state"));
   for (const std::filesystem::path& path : result->track_paths) text += "\ntrack " + path.string();
   if (!options.track_directory.empty() && result->track_paths.empty())
-    text += "\nthe recording has no tracks";
+    text += result->speech_error ? "\nno track is readable" : "\nthe recording has no tracks";
   bool lacks_saved_segments = result->corrupt_segment_count > 0;
   if (lacks_saved_segments)
     text += fmt::format("\n{} segments have no intact copy, and are gaps", result->corrupt_segment_count);
+  if (result->speech_error) {
+    lacks_saved_segments = true;
+    text += "\nthe tracks may lack saved speech: " + result->speech_error->message;
+  }
   if (const json::value& reason = timeline->at("not_saving_reason"); !reason.is_null())
     text += fmt::format("\nthe recording is not being saved: {}", std::string_view(reason.as_string()));
   for (const auto& [key, label] : {std::pair("gaps", "gap"), {"speech_gaps", "speech may be missing"}}) {

@@ -120,7 +120,8 @@ class Exporter {
   }
 
   Status ExportTracks() {
-    const Result<std::string> list = client_.Download(target_ + "/tracks" + query_);
+    const std::string list_target = target_ + "/tracks";
+    const Result<std::string> list = RetryAsPartial(list_target, client_.Download(list_target));
     if (!list) return list.GetError();
     std::vector<std::string> targets;
     const boost::json::value tracks = boost::json::parse(*list).at("tracks");
@@ -130,18 +131,27 @@ class Exporter {
         return Error{ErrorCode::kInternal, fmt::format("the node sent the unsafe file_name={:?}", name)};
       const std::filesystem::path& path = result_.track_paths.emplace_back(request_.track_directory / name);
       if (Status status = CheckOutputPath(path, request_.overwrite); !status) return status;
-      targets.push_back(fmt::format("{}/tracks/{}{}", target_,
-                                    EncodeUrlComponent(track.at("identity").as_string()), query_));
+      targets.push_back(
+          fmt::format("{}/{}", list_target, EncodeUrlComponent(track.at("identity").as_string())));
     }
     if (std::error_code error; !create_directories(request_.track_directory, error) && error) {
       return Error{ErrorCode::kInvalidArgument,
                    fmt::format("--tracks={:?}: {}", request_.track_directory.string(), error.message())};
     }
-    return client_.DownloadAll(targets, [&](size_t index, const Result<std::string>& body) -> Status {
+    return client_.DownloadAll(targets, [&](size_t index, Result<std::string> body) -> Status {
+      body = RetryAsPartial(targets[index], std::move(body));
       if (!body) return body.GetError();
       const std::string path = result_.track_paths[index];
       return WriteAtomically(path, std::bind_front(WriteBytes, AsBytes(*body), path));
     });
+  }
+
+  // A partial response does not tell whether it lacks anything, so only the complete one's failure shows
+  // that.
+  Result<std::string> RetryAsPartial(const std::string& target, Result<std::string> complete_body) {
+    if (complete_body || !request_.allow_partial) return complete_body;
+    result_.speech_error = complete_body.GetError();
+    return client_.Download(target + query_);
   }
 
   const ClusterClient& client_;

@@ -22,6 +22,8 @@ struct ExportResult {
   // Saved segments that the timeline lists and a file lacks, because their copies turned out to be corrupt.
   size_t corrupt_segment_count = 0;
   std::vector<std::filesystem::path> track_paths;
+  // Why a track, or the list of them, may lack saved speech.
+  std::optional<Error> speech_error;
 };
 
 // Writes the saved part of a recording as one MP4 file, and as one Ogg Opus file per identity. A file appears

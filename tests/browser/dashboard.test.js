@@ -193,6 +193,19 @@ test("the dashboard omits nothing silently, and forgets the node that was clicke
     assert.equal(await dashboard.countElements("#call-recording tbody tr"), 250);
   });
 
+  await context.test("a recording that lacks only speech", async () => {
+    mock.speechGaps = [{ start_us: 1.8e15, end_us: 1.8e15 + 4e6, reason: "writer_failed", edge_node: 3 }];
+    await dashboard.submitText("#lookup", "call-00008");
+    await dashboard.waitForText("#call-recording", /speech gaps: 1 .* 4 s writer_failed speech on node 3/);
+  });
+
+  await context.test("a damaged recording", async () => {
+    const id = mock.addDamagedRecording(2);
+    await dashboard.waitForText("#alerts", new RegExp(`Damaged recordings.*: ${id}`));
+    await page.selectOption("#health", { label: "Lacks a copy" });
+    await dashboard.waitForText("#recordings tbody", new RegExp(`^${id} damaged`));
+  });
+
   await context.test("the pointer and the focus cross another failed node", async () => {
     mock.failedIds = [3, 6];
     await page.click('.node[data-id="3"][data-state="failed"]');

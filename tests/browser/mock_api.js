@@ -80,6 +80,9 @@ export class MockApi {
   /** Listed only while `isMetadataStoreReachable`. */
   failedIds = [];
   isMetadataStoreReachable = true;
+  /** Of every recording. */
+  speechGaps = [];
+  #damagedIds = [];
   /** While true, API requests get no response. */
   isPaused = false;
   #calls = createRange(40_000).map(createCall);
@@ -106,6 +109,15 @@ export class MockApi {
       const started_at_us = recording.started_at_us + index * 1e6;
       this.#recordings.push({ ...recording, recording_id: `${recording.call_id}.${index}`, started_at_us });
     }
+  }
+
+  /** Returns the ID of a new recording of the call at `callIndex`, which has a segment without an intact copy. */
+  addDamagedRecording(callIndex) {
+    const recording = createRecording(this.#calls[callIndex]);
+    const id = `${recording.call_id}-0123456789abcdef`;
+    this.#recordings.push({ ...recording, recording_id: id, health: "damaged" });
+    this.#damagedIds.push(id);
+    return id;
   }
 
   #handleRequest(request, response) {
@@ -179,11 +191,13 @@ export class MockApi {
         metadata_write_error: null,
         slots_total: 24_000,
         load,
+        degraded_recordings: this.#damagedIds,
         are_monitors_reachable: true,
       };
     }
     if (collection === "recordings") {
-      if (id) return { recording_id: id, health: "empty", segments: [], gaps: [] };
+      if (id)
+        return { recording_id: id, health: "empty", segments: [], gaps: [], speech_gaps: this.speechGaps };
       const callId = parameters.get("call_id");
       return createPage(
         "recordings",

@@ -134,6 +134,24 @@ test("recordings reach a store that refuses, fails and is slow, and play from it
     await site.expectUpload(id, expectedExport);
   });
 
+  await context.test("a partial export of tracks that the store refuses to serve", async () => {
+    const id = await site.record();
+    await waitUntilPasses(() => assert.equal(site.countReplicas(id), 0));
+    const exportTracks = (directory) =>
+      site.runCommand("export", id, "--tracks", directory, "--allow-partial");
+    // The node then has the index, and so lists the recording without the store.
+    assert.match(`${await exportTracks("complete")}`, /^track complete/m);
+    store.refusalStatus = 503;
+    try {
+      await assert.rejects(exportTracks("partial"), (error) => {
+        assert.match(`${error.stdout}`, /the tracks may lack saved speech/);
+        return error.code === 1;
+      });
+    } finally {
+      store.refusalStatus = undefined;
+    }
+  });
+
   await context.test("a killed server, and then a killed uploader", async () => {
     await store.killServer();
     const { id, uploader, expectedExport } = await recordWithFailure("");

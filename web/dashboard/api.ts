@@ -30,6 +30,8 @@ export interface Cluster {
   metadata_write_error: string | null;
   slots_total: number;
   load: Load;
+  /** The first IDs of those that `load.degraded_recording_count` counts. */
+  degraded_recordings: string[];
   are_monitors_reachable: boolean;
   is_metadata_store_reachable: boolean;
   unreachable_nodes: number[];
@@ -132,9 +134,16 @@ export interface Recording {
   replicas: number[];
 }
 
+export interface Gap {
+  start_us: number;
+  end_us: number;
+  reason: string;
+}
+
 export interface RecordingTimeline extends Recording {
   segments: { start_us: number; end_us: number }[];
-  gaps: { start_us: number; end_us: number; reason: string }[];
+  gaps: Gap[];
+  speech_gaps: (Gap & { edge_node: number | null })[];
 }
 
 /** A paused node accepts connections, so only a timeout detects it. */

@@ -1,6 +1,7 @@
 import { createAlert, createElement, createFigure, formatNumber, showContent } from "../common/elements";
 import { getElement } from "../page/dom";
 import { type ApiClient, ApiError, type Cluster } from "./api";
+import { findDamagedRecordings } from "./damaged_recordings";
 import { formatNodeCount, formatNodeIds, formatTime, formatZone } from "./format";
 import { NodePanel, RETIRED_STATES } from "./node_panel";
 import { Poller } from "./poller";
@@ -40,13 +41,13 @@ function createFigures(cluster: Cluster): HTMLElement[] {
     createFigure(
       "Degraded recordings",
       formatNumber(load.degraded_recording_count),
-      "lack a copy; see Recordings",
+      'lack a copy; see Recordings, "Lacks a copy"',
       load.degraded_recording_count > 0 ? "warning" : "neutral",
     ),
   ];
 }
 
-function createClusterAlerts(cluster: Cluster): HTMLElement[] {
+function createClusterAlerts(cluster: Cluster, damagedIds: string[]): HTMLElement[] {
   const {
     unreachable_nodes: unreachableIds,
     unreachable_cells: unreachableCells = [],
@@ -63,6 +64,8 @@ function createClusterAlerts(cluster: Cluster): HTMLElement[] {
     "detached" in counts && `Nodes that cannot reach etcd: ${counts.detached}.`,
     cluster.load.unsaved_recording_count > 0 &&
       `Recordings that are not being saved: ${cluster.load.unsaved_recording_count}.`,
+    damagedIds.length > 0 &&
+      `Damaged recordings, with a segment that has no intact copy: ${damagedIds.join(", ")}.`,
     !cluster.are_monitors_reachable && "The monitors do not answer.",
     !cluster.is_metadata_store_reachable && "etcd does not answer.",
     cluster.is_metadata_store_reachable &&
@@ -77,6 +80,7 @@ export class ClusterPanel {
   private readonly nodePanel: NodePanel;
   #updateTimeUs = Date.now() * 1000;
   #error: Error | undefined;
+  #damagedIds: string[] = [];
 
   constructor(
     api: ApiClient,
@@ -84,10 +88,23 @@ export class ClusterPanel {
     onKeyRejected: () => void,
   ) {
     this.nodePanel = new NodePanel(api, () => this.#showCluster());
+    const damagePoller = new Poller({
+      intervalMs: 15_000,
+      load: () => findDamagedRecordings(api, this.cluster.degraded_recordings),
+      onResult: (ids) => {
+        this.#damagedIds = ids;
+        this.#showCluster();
+      },
+      // The previous result stays, and the recordings panel shows why listings fail.
+      onError: () => {},
+    });
+    void damagePoller.runLoop();
     void new Poller({
       intervalMs: 2000,
       load: () => api.fetchJson<Cluster>("/v1/cluster"),
       onResult: (result) => {
+        if (result.degraded_recordings.join() !== this.cluster.degraded_recordings.join())
+          damagePoller.requestReload();
         [this.cluster, this.#updateTimeUs, this.#error] = [result, Date.now() * 1000, undefined];
         this.#showCluster();
       },
@@ -118,7 +135,7 @@ export class ClusterPanel {
     showContent("status", `From node ${nodeId}, updated ${updateTime}`);
     showContent("figures", ...createFigures(this.cluster));
     getElement("figures").classList.toggle("stale", this.#error !== undefined);
-    if (!this.#error) return showContent("alerts", ...createClusterAlerts(this.cluster));
+    if (!this.#error) return showContent("alerts", ...createClusterAlerts(this.cluster, this.#damagedIds));
     const text = `Lost node ${nodeId}, which serves this page (${this.#error.message}). The data is from ${updateTime}.`;
     showContent("alerts", createAlert("error", text, ...this.#createFallbackLinks()));
   }

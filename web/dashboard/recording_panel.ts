@@ -11,20 +11,34 @@ function formatSeconds(intervals: { start_us: number; end_us: number }[]): strin
 }
 
 function createTimeline(recording: RecordingTimeline): HTMLElement[] {
-  const { recording_id: id, segments, gaps } = recording;
-  const gapRows = gaps
-    .slice(-MAX_GAP_COUNT)
-    .map((gap) => [formatDateTime(gap.start_us), formatSeconds([gap]), createBadge(gap.reason, "warning")]);
+  const { recording_id: id, segments, gaps, speech_gaps: speechGaps } = recording;
+  const allGaps = [
+    ...gaps.map((gap) => ({ ...gap, content: "video" })),
+    ...speechGaps.map((gap) => ({
+      ...gap,
+      content: gap.edge_node === null ? "speech" : `speech on node ${gap.edge_node}`,
+    })),
+  ];
+  const gapRows = allGaps
+    .sort((first, second) => second.start_us - first.start_us)
+    .slice(0, MAX_GAP_COUNT)
+    .map((gap) => [
+      formatDateTime(gap.start_us),
+      formatSeconds([gap]),
+      createBadge(gap.reason, "warning"),
+      gap.content,
+    ]);
+  const speechText = speechGaps.length > 0 ? `, speech gaps: ${formatNumber(speechGaps.length)}` : "";
   return [
     createElement(
       "h3",
       {},
-      `Recording ${id}: ${formatSeconds(segments)} saved in ${formatNumber(segments.length)} segments, ${formatSeconds(gaps)} missing `,
+      `Recording ${id}: ${formatSeconds(segments)} saved in ${formatNumber(segments.length)} segments, ${formatSeconds(gaps)} of video missing${speechText} `,
       createHealthBadge(recording),
     ),
     createTable(
-      ["Gap (UTC), latest first", "Length", "Reason"],
-      gapRows.reverse(),
+      ["Gap (UTC), latest first", "Length", "Reason", "Missing"],
+      gapRows,
       segments.length === 0 ? "Nothing is saved." : "No gaps in what is saved.",
     ),
   ];
