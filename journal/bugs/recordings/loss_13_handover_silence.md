@@ -13,3 +13,9 @@ picture. A gap entry needs a gap in the timeline.
 
 **Cost.** Such an entry reads two segments, and has a URI that a node of 0.2.0 answers with 404. Audio that waits in the predecessor's jitter
 buffers, and arrived before the successor subscribed, is still lost.
+
+## The regression of 0.3.0
+
+A model tester's 30 drains moved the video about 10 ms behind the speech each. A successor that was ready before its predecessor's last picture had ended stepped its timeline,
+and the steps added up once speech had its own ledgers. It now waits for that end, and steps only for a predecessor whose clock was really ahead.
+That delays the first picture by at most one frame. The test is `CompositorTest.StaysOnTheClusterClockThroughManyHandovers`.

@@ -17,6 +17,8 @@ constexpr TimeDelta kMaxHandoverInterval = 150ms;
 // The first picture waits this long for a tile whose frames reach this node later than the predecessor's. The
 // tile is then left out until it has caught up.
 constexpr TimeDelta kCatchUpTimeout = 100ms;
+// Between the cluster clocks of two nodes.
+constexpr TimeDelta kMaxClockError = 10ms;
 // The relay detects a lost last frame with two refreshes, and then requests a keyframe.
 constexpr TimeDelta kSlideRecoveryTimeout = 3s;
 // Removed tiles are kept for their transit times.
@@ -126,8 +128,17 @@ void Compositor::ContinueAfter(const ProducerProgress& progress) {
   }
   catch_up_deadline_ = environment_.scheduler.GetNow() + kCatchUpTimeout;
   const FramePosition position = progress.position;
-  AdvanceClock(position);
-  continuation_time_ = position.capture_time + GetFrameInterval(format_) - 2 * kCompositeTimePeriod;
+  const CaptureTime end_time = position.capture_time + GetFrameInterval(format_);
+  const Timestamp now = environment_.scheduler.GetNow();
+  // After a fast handover, that picture has not ended yet. Steps of the timeline would add up over many
+  // handovers, and move the video behind the speech.
+  if (const TimeDelta lead = end_time - GetCaptureTime(now);
+      lead <= GetFrameInterval(format_) + kMaxClockError) {
+    first_picture_time_ = now + lead;
+  } else {
+    AdvanceClock(position);
+  }
+  continuation_time_ = end_time - 2 * kCompositeTimePeriod;
 }
 
 void Compositor::HideFrozenTile(SourceId source, TimeDelta capture_time) {
@@ -192,6 +203,7 @@ void Compositor::ComposeDuePicture() {
   const Timestamp now = environment_.scheduler.GetNow();
   // The handover has already waited in vain for a tile without input.
   const auto is_catching_up = [](const Tile* tile) { return tile->has_input && tile->IsBehindPredecessor(); };
+  if (now < first_picture_time_) return;
   if (now < catch_up_deadline_ && std::ranges::any_of(visible_tiles_, is_catching_up)) return;
   CaptureTime capture_time = GetCaptureTime(now);
   if (const auto time = std::exchange(continuation_time_, std::nullopt);

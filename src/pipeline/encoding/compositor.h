@@ -81,8 +81,9 @@ class Compositor : public PictureProducer {
   TimeDelta clock_offset_;
   ClockDrift clock_drift_{environment_.scheduler};
   CaptureTime last_capture_time_;
-  // The capture time of the first picture after a handover.
+  Timestamp first_picture_time_ = Timestamp::min();  // The earliest one.
   Timestamp catch_up_deadline_;
+  // The capture time of the first picture after a handover.
   std::optional<CaptureTime> continuation_time_;
   bool is_recording_ = false;
   bool has_recording_fault_ = false;

@@ -165,6 +165,22 @@ TEST(CompositorTest, KeepsItsTimelineWhileASubscriberReportsThePresent) {
   EXPECT_EQ(cluster.nodes.GetNode(1).counters.GetCounter("encoding_timeline_steps"), 0);
 }
 
+TEST(CompositorTest, StaysOnTheClusterClockThroughManyHandovers) {
+  EncodingCluster cluster(3);
+  cluster.AddBrowser(0);
+  StartRenditionRequest request = cluster.CreateCompositeRequest();
+  request.predecessor = cluster.StartRendition(1, request);
+  const TestViewer& viewer = cluster.AddViewer(0, *request.predecessor);
+  for (int count = 0; count < 30; ++count) {
+    cluster.world.RunFor(1s + count * 7ms);
+    request.predecessor = cluster.StartRendition(2 - count % 2, request);
+  }
+  cluster.world.RunFor(1s);
+  ASSERT_EQ(viewer.frames.back().frame->epoch, request.predecessor->epoch);
+  EXPECT_LE(viewer.frames.back().frame->position.capture_time.time_since_epoch(),
+            cluster.nodes.GetNode(0).host.GetWallTime().time_since_epoch());
+}
+
 TEST(CompositorTest, IgnoresStepsOfTheWallClock) {
   EncodingCluster cluster(2);
   const TestViewer& viewer =
