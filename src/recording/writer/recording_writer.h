@@ -56,6 +56,7 @@ class RecordingWriter {
   uint32_t GetConfirmedCount() const { return confirmed_count_; }
   // Returns nothing for a track ledger, and while the writer is suspended or finishing.
   std::optional<WriterStatus> UpdateStatus();
+  bool HasUnsavedSegment() const { return assembler_.GetOldestSegment() != nullptr; }
   bool IsFinished() const { return flush_deadline_ || is_closing_; }
 
  private:

@@ -129,6 +129,13 @@ TEST_F(TrackLedgerTest, KeepsAllSpeechThroughALongStorageFault) {
   StopAndExpectAllSpeech();
 }
 
+TEST_F(TrackLedgerTest, KeepsUpWithDisksThatTakeLongerThanASegment) {
+  for (size_t index = 0; index < cluster.GetNodeCount(); ++index) cluster.GetDisk(index).SetLatency(300ms);
+  world.RunFor(60s);
+  const CaptureTime read_time = GetNow();
+  EXPECT_GE(ReadPackets().back().time, read_time - 4s);
+}
+
 TEST_F(TrackLedgerTest, MarksSpeechThatStaysUnsavedAfterTheSpeakerHasLeft) {
   world.RunFor(2s);
   const CaptureTime fault_time = GetNow();

@@ -10,6 +10,9 @@ constexpr TimeDelta kSpeechSegmentInterval = 490ms;
 // Without speech, a segment only shows that nothing was lost so far. A longer interval widens the marker of a
 // crash, and delays a live player.
 constexpr TimeDelta kIdleSegmentInterval = 1900ms;
+// While a segment is unsaved, the next one grows for this long, so that a slow disk keeps up with fewer
+// syncs. It exceeds the longest timeout of an append.
+constexpr TimeDelta kMaxSegmentInterval = 10s;
 
 }  // namespace
 
@@ -118,9 +121,12 @@ void TrackRecorder::HandleTick() {
   if (session_->segment_count + 1 == kMaxLedgerSegments) {
     FinishWriter();
     StartWriter(GetNow());
-  } else if (session_->assembler.HasSpeech() || GetNow() - session_->cut_time >= kIdleSegmentInterval) {
-    CutSegment(*writer, /*is_last=*/false);
+    return;
   }
+  const TimeDelta interval = GetNow() - session_->cut_time;
+  if (writer->HasUnsavedSegment() ? interval >= kMaxSegmentInterval
+                                  : session_->assembler.HasSpeech() || interval >= kIdleSegmentInterval)
+    CutSegment(*writer, /*is_last=*/false);
 }
 
 void TrackRecorder::CutSegment(RecordingWriter& writer, bool is_last) {
