@@ -31,6 +31,17 @@ void AudioSender::StartSending(MediaConnection& connection, ParticipantId partic
   timer_.StartAt(clock_.ToTimestamp(capture_time_));
 }
 
+void AudioSender::SetClockRate(double clock_rate) {
+  earlier_clock_drift_ = GetClockDrift();
+  clock_rate_time_ = capture_time_;
+  clock_rate_ = clock_rate;
+}
+
+TimeDelta AudioSender::GetClockDrift() const {
+  return earlier_clock_drift_ +
+         std::chrono::round<TimeDelta>((capture_time_ - clock_rate_time_) * (clock_rate_ - 1));
+}
+
 void AudioSender::SendPacket() {
   while (!turns_.empty() && turns_.front().end_time <= capture_time_) turns_.pop_front();
   const auto is_speaking = [this] { return !turns_.empty() && turns_.front().start_time <= capture_time_; };
@@ -48,7 +59,8 @@ void AudioSender::SendPacket() {
   const auto write_payload = sends_voice_ ? WriteVoicePayload : WriteSpeechPayload;
   packet->payload = is_speech ? write_payload({participant_id_, ++packet_number_}) : WriteDtxPayload();
   if (is_speech) history_.sent_speech.push_back({capture_time_, packet_number_});
-  const auto rtp_ticks = static_cast<uint32_t>(capture_time_ * GetRtpClockRate(MediaKind::kAudio) / 1s);
+  const auto rtp_ticks =
+      static_cast<uint32_t>((capture_time_ + GetClockDrift()) * GetRtpClockRate(MediaKind::kAudio) / 1s);
   connection_->SendFrame(track_index_, 0, packet, rtp_offset_ + rtp_ticks);
 
   capture_time_ += kSpeechPacketInterval;

@@ -20,10 +20,13 @@ class AudioSender {
 
   // Sends on `connection`, which must stay valid until `StopSending`.
   void StartSending(MediaConnection& connection, ParticipantId participant_id);
+  // See `SenderConditions::clock_rate`. The packets keep their duration and their interval.
+  void SetClockRate(double clock_rate);
   void StopSending() { timer_.Stop(); }
 
  private:
   void SendPacket();
+  TimeDelta GetClockDrift() const;
 
   const RunClock& clock_;
   ClientHistory& history_;
@@ -34,6 +37,9 @@ class AudioSender {
   MediaConnection* connection_ = nullptr;
   ParticipantId participant_id_{};
   RunTime capture_time_{};  // Of the next packet.
+  double clock_rate_ = 1;
+  RunTime clock_rate_time_{};  // Of its last change.
+  TimeDelta earlier_clock_drift_{};
   uint32_t packet_number_ = 0;
   Timer timer_;
 };

@@ -84,6 +84,7 @@ void ClientMedia::PauseUpperLayers() {
 
 void ClientMedia::SetSenderConditions(const SenderConditions& conditions) {
   for (VideoSender& sender : video_senders_) sender.SetConditions(conditions);
+  if (audio_sender_) audio_sender_->SetClockRate(conditions.clock_rate);
 }
 
 void ClientMedia::SetH264Requested(bool is_requested) {

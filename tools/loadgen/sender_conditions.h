@@ -6,7 +6,7 @@
 
 namespace ronde::tools {
 
-// How a client's video senders differ from an ideal device.
+// How a client's senders differ from an ideal device.
 struct SenderConditions {
   double clock_rate = 1;  // RTP time per second of real time.
   // If set, requests are ignored, and each layer sends a keyframe at this interval.

@@ -334,7 +334,7 @@ class WorkloadGenerator {
     } else if (action == EventAction::kRequestKeyframes) {
       AddKey("per_second", 20);
     } else if (action == EventAction::kDriftClock) {
-      AddKey("rate", DrawChoice({0.9, 0.97, 1.03}));
+      AddKey("rate", DrawChoice({0.9, 0.97, 1.03, 2.0}));
     } else if (action == EventAction::kIgnoreKeyframeRequests) {
       AddKey("keyframe_interval_s", DrawChoice({1, 2}));
     } else if (action == EventAction::kMuteParticipant) {

@@ -270,8 +270,8 @@ struct WorkloadEvent {
 
   double slowdown_factor = 1;                         // Of kSlowNode.
   SourceKind muted_source = SourceKind::kMicrophone;  // Of kMuteParticipant.
-  double clock_rate = 1;          // Of kDriftClock: the RTP time of video per second of real time.
-  TimeDelta keyframe_interval{};  // Of kIgnoreKeyframeRequests.
+  double clock_rate = 1;                              // Of kDriftClock: the RTP time per second of real time.
+  TimeDelta keyframe_interval{};                      // Of kIgnoreKeyframeRequests.
   // Of kStopMetadata: etcd returns from a backup of this time.
   std::optional<TimeDelta> backup_time;
 
