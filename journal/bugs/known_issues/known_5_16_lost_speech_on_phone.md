@@ -24,3 +24,9 @@ A single keyframe is not paced, nor is a camera beside a screen.
 
 **Still open.** In a handover, two nodes send on one link, and neither knows the other's packets. The expected failure is
 `DrainLosesNoSpeechOfPhones` in `tests/integration/capacity/known_issue_metrics_test.cc`.
+
+## The recording
+
+Speech that reached a standby before its `switch` message was discarded without a marker. The recording now gets it (`DiscardedSpeechTest.KeepsTheSpeechThatOvertakesTheSwitchToAStandby`).
+Listeners still do not, so the expected failure remains. Between the old connection's end and a delayed `commit`, speech is still discarded unmarked: both connections carry it,
+and the new node cannot tell where the old one ended without a new field in `commit`.

@@ -61,6 +61,8 @@ Status ParticipantSession::EnterCall(MediaConnection& connection, bool is_handov
   muted_kinds_ = call_.GetSettings().GetMutedKinds(participant_.identity);
   participant_access_ = call_.GetSettings().GetAccess(participant_);
   is_handover_pending_ = is_handover;
+  // The previous connection still carries the speech.
+  if (is_handover) unadmitted_audio_.clear();
   egress_ = std::make_unique<VideoEgress>(context_, call_, participant_.id, connection, observer_);
   egress_->SetBlocked(true);
   if (is_handover) egress_->DisablePrefetch();
@@ -118,10 +120,13 @@ void ParticipantSession::RecordUnadmittedAudio() {
   if (!CanPublish(SourceKind::kMicrophone)) unadmitted_audio_.clear();
   DiscardUnadmittedAudio(kMaxUnadmittedAudioAge);
   for (const ReceivedFrame& received : std::exchange(unadmitted_audio_, {})) {
+    const auto source = sources_by_track_.find(received.track_index);
+    if (source == sources_by_track_.end() || !source->second.audio_ingress) continue;
+    received.frame->participant_id = participant_.id;
+    received.frame->position.generation = participant_.generation;
     unadmitted_packet_age_ = context_.scheduler.GetNow() - received.arrival_time;
-    PublishAudio(
-        sources_by_track_.at(received.track_index),
-        {received.frame, !received.lacks_audio_level, received.sequence_number, received.lost_packet_count});
+    PublishAudio(source->second, {received.frame, !received.lacks_audio_level, received.sequence_number,
+                                  received.lost_packet_count});
   }
   unadmitted_packet_age_.reset();
 }
@@ -168,7 +173,10 @@ void ParticipantSession::AnnounceSources() {
   participant_.sources.clear();
   for (const auto& [track_index, source] : sources_by_track_) {
     if (source.video_ingress) source.video_ingress->SetPublished(IsPublished(source));
-    if (source.audio_ingress && !IsPublished(source)) last_audio_time_.reset();
+    if (source.audio_ingress && !IsPublished(source)) {
+      last_audio_time_.reset();
+      source.audio_ingress->MarkMuted();
+    }
     if (are_sources_hidden_ || !IsPublished(source)) continue;
     if (source.video_ingress) {
       participant_.sources.push_back(source.video_ingress->GetSource());
@@ -430,6 +438,13 @@ void ParticipantSession::HandleConnected() {
 }
 
 void ParticipantSession::HandleFrame(const ReceivedFrame& received) {
+  // On a standby connection, the client's speech can overtake its `switch` message.
+  if (connection_ == nullptr && IsAudioCodec(received.frame->codec) &&
+      IsSpeechLevel(received.frame->audio_level) && !received.fills_gap &&
+      frame_limiter_.AdmitFrame(received.frame->payload.size(), context_.scheduler.GetNow())) {
+    DiscardUnadmittedAudio(kMaxUnadmittedAudioAge);
+    return unadmitted_audio_.push_back(received);
+  }
   const auto entry = sources_by_track_.find(received.track_index);
   if (entry == sources_by_track_.end() || !IsPublished(entry->second)) return;
   const Source& source = entry->second;
@@ -457,7 +472,8 @@ void ParticipantSession::HandleFrame(const ReceivedFrame& received) {
   // A sender has no ownership record, so its connection generation serves as its streams' epoch.
   received.frame->epoch = Epoch{participant_.generation};
   received_bytes_ += std::ssize(received.frame->payload);
-  if (received.sender_time) UpdateLipSync(source.kind, received);
+  if (received.sender_time && !(source.audio_ingress && source.audio_ingress->HasOutdatedSenderReport()))
+    UpdateLipSync(source.kind, received);
   if (source.video_ingress) {
     if (++received_video_frame_count_ % kFramesPerDelaySample == 0)
       received.frame->ingress_time =

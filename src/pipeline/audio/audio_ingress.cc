@@ -15,6 +15,12 @@ constexpr TimeDelta kTelephonyByteDuration = 125us;
 // multiple of real time, after a burst that exceeds any backlog worth playing.
 constexpr int kMaxSpeed = 2;
 constexpr TimeDelta kMaxBurstDuration = 5s;
+// A shorter one could be jitter.
+constexpr TimeDelta kMinClockPause = 40ms;
+// The transit time follows a sender's clock that is slow by up to 2%.
+constexpr int kMaxDriftDivisor = 50;
+// Of audio in Chromium: 5 s, times a random factor of up to 1.5 (RFC 3550, section 6.3.1).
+constexpr TimeDelta kMaxSenderReportInterval = 7500ms;
 
 // Returns zero for a malformed packet.
 TimeDelta GetDuration(const Frame& packet) {
@@ -35,8 +41,10 @@ bool AudioIngress::AddPacket(const std::shared_ptr<Frame>& packet, bool has_audi
                              int lost_packet_count) {
   if (packet->codec == Codec::kOpus && IsStereoPacket(packet->payload)) opus_channel_count_ = 2;
   const TimeDelta duration = GetDuration(*packet);
-  packet->position.capture_time = timestamp_scaler_.ScaleTime(packet->position.capture_time, duration,
-                                                              lost_packet_count, scheduler_.GetNow());
+  const Timestamp arrival_time = scheduler_.GetNow() - packet->repair_delay;
+  packet->position.capture_time = SkipClockPause(
+      timestamp_scaler_.ScaleTime(packet->position.capture_time, duration, lost_packet_count, arrival_time),
+      arrival_time);
   if (lost_packet_count > 0) ReplaceLostPackets(*packet, has_audio_level, lost_packet_count);
   if (!AdmitAudio(duration)) {
     counters_.Increment("audio_rate_limited_packets");
@@ -52,6 +60,27 @@ bool AudioIngress::AddPacket(const std::shared_ptr<Frame>& packet, bool has_audi
     PassPacket(packet, has_audio_level);
   }
   return true;
+}
+
+CaptureTime AudioIngress::SkipClockPause(CaptureTime time, Timestamp arrival_time) {
+  time += clock_pause_duration_;
+  const TimeDelta step = std::max(0us, time - end_time_);
+  if (std::exchange(is_muted_, false) && transit_time_) {
+    const CaptureTime due_time(arrival_time.time_since_epoch() - *transit_time_);
+    // If the timestamps show most of the mute, the packet has only been delayed.
+    if (const TimeDelta delay = due_time - (end_time_ + step); delay > std::max(kMinClockPause, step)) {
+      const TimeDelta duration = std::chrono::round<AudioPacketCount>(due_time - time);
+      clock_pause_duration_ += duration;
+      time += duration;
+      report_deadline_ = arrival_time + kMaxSenderReportInterval;
+    }
+  }
+  const TimeDelta transit_time =
+      arrival_time.time_since_epoch() - std::max(time, end_time_).time_since_epoch();
+  transit_time_ = transit_time_ ? std::min(transit_time,
+                                           *transit_time_ + (step + kAudioPacketDuration) / kMaxDriftDivisor)
+                                : transit_time;
+  return time;
 }
 
 // A lost packet is assumed to have the duration of the next one. It may also have carried no audio at all.

@@ -24,8 +24,14 @@ class AudioIngress {
   // `lost_packet_count` packets before it are replaced: see `CreateLossPacket`. Returns false if the packet
   // was dropped for its rate.
   bool AddPacket(const std::shared_ptr<Frame>& packet, bool has_audio_level, int lost_packet_count = 0);
+  // The microphone is muted. Chromium's RTP clock stands still meanwhile, so the next packet may be moved to
+  // the time of its arrival, and the later ones with it.
+  void MarkMuted() { is_muted_ = true; }
+  // True while the sender's latest report may precede such a pause of its clock.
+  bool HasOutdatedSenderReport() const { return scheduler_.GetNow() < report_deadline_; }
 
  private:
+  CaptureTime SkipClockPause(CaptureTime time, Timestamp arrival_time);
   bool AdmitAudio(TimeDelta duration);
   void ReplaceLostPackets(const Frame& next_packet, bool has_audio_level, int lost_packet_count);
   void PassPacket(const std::shared_ptr<Frame>& packet, bool has_audio_level);
@@ -48,6 +54,11 @@ class AudioIngress {
   Samples pending_samples_;
   CaptureTime pending_time_;
   TimestampScaler timestamp_scaler_;
+  bool is_muted_ = false;
+  TimeDelta clock_pause_duration_{};  // Of all mutes.
+  Timestamp report_deadline_ = Timestamp::min();
+  // The least recent one, which includes the offset of the sender's clock.
+  std::optional<TimeDelta> transit_time_;
   // Of the latest admitted packet.
   CaptureTime end_time_;
   uint8_t last_audio_level_ = kSilentAudioLevel;

@@ -25,6 +25,8 @@ class Microphone {
     return packet;
   }
 
+  AudioIngress& GetIngress() { return ingress_; }
+
   simulation::SimulatedWorld world;
   Counters counters;
   std::vector<FramePointer> packets;
@@ -81,6 +83,29 @@ TEST(AudioIngressTest, KeepsThePausesOfDiscontinuousTransmissionThatArriveInABur
   Microphone microphone(true);
   for (TimeDelta time = 0s; time < 5s; time += 400ms)
     EXPECT_EQ(microphone.SendPacket(Codec::kOpus, time, {15 << 3})->position.capture_time, CaptureTime(time));
+}
+
+TEST(AudioIngressTest, KeepsTheDurationOfAMuteWhetherOrNotTheRtpClockPauses) {
+  for (const bool does_clock_pause : {true, false}) {
+    Microphone microphone(true);
+    const Bytes payload = EncodeTone(Codec::kOpus, 1);
+    TimeDelta rtp_time = 1s;
+    TimeDelta time = 1s;
+    for (const TimeDelta mute_duration : {100ms, 800ms, 2600ms, 25'000ms}) {
+      for (int count = 0; count < 50; ++count, rtp_time += 20ms, time += 20ms) {
+        ASSERT_EQ(microphone.SendPacket(Codec::kOpus, rtp_time, payload)->position.capture_time,
+                  CaptureTime(time));
+        microphone.world.RunFor(20ms);
+      }
+      EXPECT_EQ(microphone.GetIngress().HasOutdatedSenderReport(), does_clock_pause && mute_duration > 100ms);
+      microphone.GetIngress().MarkMuted();
+      microphone.world.RunFor(mute_duration);
+      time += mute_duration;
+      if (!does_clock_pause) rtp_time += mute_duration;
+    }
+    EXPECT_EQ(microphone.SendPacket(Codec::kOpus, rtp_time, payload)->position.capture_time,
+              CaptureTime(time));
+  }
 }
 
 TEST(AudioIngressTest, ConvertsEachCodecAndPacketDurationToOpus) {

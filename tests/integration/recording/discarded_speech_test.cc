@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "testing/known_issue.h"
 #include "tests/integration/api/api_test_support.h"
 #include "tests/integration/sip/scripted_room_test_support.h"
 
@@ -80,6 +81,35 @@ class DiscardedSpeechTest : public ApiTest {
   std::vector<WallTime> send_times_;
   Timer timer_{client_host_, [this] { SendPacket(); }};
 };
+
+TEST_F(DiscardedSpeechTest, PlaysTheSpeechBetweenTheStartAndTheFirstFrame) {
+  StartSpeaker(0);
+  StartRecording();
+  const WallTime answer_time = client_host_.GetWallTime();
+  world_.RunFor(3s);
+  StopAndExpectCoverage();
+  const json::value recording = RequestJson("GET", path_);
+  const TimeDelta start_time(recording.at_pointer("/segments/0/start_us").to_number<int64_t>());
+  ExpectKnownIssue("OPEN-11",
+                   WallTime(start_time) <= answer_time || !recording.at("gaps").as_array().empty());
+}
+
+TEST_F(DiscardedSpeechTest, KeepsTheSpeechThatOvertakesTheSwitchToAStandby) {
+  StartSpeaker(0);
+  StartRecording();
+  const ScriptedParticipant& previous = *speaker_;
+  ScriptedParticipant& standby =
+      participants_.emplace_back(client_host_, cluster_.GetEndpoints(), "call", "unused");
+  standby.CopyResumeToken(previous, 2);
+  standby.is_standby = true;
+  standby.Connect(1);
+  world_.RunFor(2s);
+  speaker_ = &standby;
+  world_.RunFor(300ms);
+  standby.SendMessage(FormatSwitchMessage({previous.GetResumeToken()}));
+  world_.RunFor(2s);
+  EXPECT_THAT(StopAndExpectCoverage(), IsEmpty());
+}
 
 class UnadmittedSpeechTest : public DiscardedSpeechTest {
  protected:
