@@ -52,7 +52,7 @@ add_mutation_test(
   call/controller/call_controller.cc "ApplySettings(record->settings)" "static_cast<void>(record)")
 add_mutation_test(
   binding_in_join integration_test FirstAdmissionTest.MeetingCountsIfItsOnlyNodeCrashes
-  call/state/session_commands.cc "AddRecordedEntry(transition, session, absence, command.has_media)"
+  call/state/meeting_commands.cc "AddRecordedEntry(transition, session, has_media)"
   "static_cast<void>(0)")
 add_mutation_test(
   webhook_acknowledgement integration_test WebhookTest.SuccessorDeliversQueueAndEndOfCallThatHadOneNode

@@ -49,7 +49,7 @@ CallCoordinator::CallCoordinator(const ControllerContext& context, const CallSto
     : context_(context),
       recording_service_(recording_service),
       call_id_(std::move(call_id)),
-      meeting_(context, presence_, recording_service, [this] { HandleObservation(); }),
+      meeting_(context, call_id_, presence_, recording_service, [this] { HandleObservation(); }),
       monitor_(context, [this] { HandleObservation(); }),
       store_(store_context, call_id_,
              {std::bind_front(&CallCoordinator::ListDueCommands, this),
@@ -105,13 +105,15 @@ std::vector<CallCommand> CallCoordinator::ListDueCommands(const CallRecord& reco
   dials_.ListDueCommands(record, commands);
   live_streams_.ListDueCommands(record, commands);
   meeting_.ListContinuation(record, commands);
+  streamed_meeting_.ListContinuation(record, commands);
   monitor_.ListDueCommands(record, commands);
   if (!commands.empty()) return commands;
   presence_.ListDueCommands(record, commands);
   for (CallCommand& command : commands) {
-    if (auto* resume = std::get_if<ResumeSession>(&command.action))
-      resume->absence = meeting_.FindAbsenceForJoin(record, /*identity=*/{});
+    if (std::holds_alternative<ResumeSession>(command.action))
+      command.verdict = JudgeEntry(record, /*identity=*/{});
   }
+  if (commands.empty()) streamed_meeting_.ListTimeouts(record, commands);
   ListSpeechEdgeUpdate(record, commands);
   if (commands.empty()) meeting_.ListTimeouts(record, commands);
   if (!commands.empty() && std::holds_alternative<EndRecording>(commands.back().action))
@@ -154,6 +156,21 @@ bool CallCoordinator::IsSpeechEdge(const NodeIdentity& edge_node) const {
   return FindRecord() != nullptr ? speech_coverage_.IsListed(edge_node) : IsRecorded();
 }
 
+MeetingVerdict CallCoordinator::JudgeEntry(const CallRecord& record, const std::string& identity) const {
+  const std::optional<RefusedJoins::Series> refused_joins =
+      presence_.GetRefusedJoins().FindSeries(identity, context_.scheduler.GetWallTime());
+  return {meeting_.FindAbsenceForJoin(record, identity),
+          live_streams_.HasOpenWriters() ? MeetingVerdict::Streams::kUnknown
+                                         : streamed_meeting_.JudgeEntry(record, identity),
+          refused_joins ? std::optional(refused_joins->first_time) : std::nullopt};
+}
+
+std::optional<BreakoutPresence> CallCoordinator::DescribeBreakout(
+    const BreakoutPresenceRequest& request) const {
+  if (FindRecord() == nullptr) return std::nullopt;
+  return ronde::DescribeBreakout(request, *FindRecord(), presence_, context_.scheduler.GetWallTime());
+}
+
 CallCoordinator::Verdict CallCoordinator::JudgeSession(const Participant& participant) const {
   if (participant.session_number == 0) return participant.is_dialling ? Verdict::kAccepted : Verdict::kEnded;
   if (presence_.HasLeft(participant.id)) return Verdict::kEnded;
@@ -166,8 +183,9 @@ CallCoordinator::Verdict CallCoordinator::JudgeSession(const Participant& partic
       HasMissedAdmission(record->settings, *session) || record->head.end_sequence != 0)
     return Verdict::kEnded;
   const std::optional<RecordingIntent>& recording = record->head.recording;
-  const bool is_from_earlier_meeting =
-      session->timeout && recording && recording->IsBound() && !recording->Includes(*session);
+  const bool is_from_earlier_meeting = (session->timeout && recording && recording->IsBound() &&
+                                        !recording->Includes(*session) && record->IsAdmitted(*session)) ||
+                                       streamed_meeting_.IsFromEarlierMeeting(*record, *session);
   return is_from_earlier_meeting ? Verdict::kDeferred : Verdict::kAccepted;
 }
 
@@ -216,11 +234,9 @@ void CallCoordinator::HandleJoin(const JoinCallRequest& request, const Callback<
   if (request.microphone_time)
     speech_coverage_.HandleJoin(session.participant.edge_node, *request.microphone_time);
   const auto create_command =
-      [this,
-       join = JoinCall{session.participant, session.has_media, std::nullopt, session.credentials,
-                       session.dialog, session.required_permissions}](const CallRecord& record) mutable {
-        join.absence = meeting_.FindAbsenceForJoin(record, join.participant.identity);
-        return CallCommand{join};
+      [this, join = JoinCall{session.participant, session.has_media, session.credentials, session.dialog,
+                             session.required_permissions}](const CallRecord& record) {
+        return CallCommand{.action = join, .verdict = JudgeEntry(record, join.participant.identity)};
       };
   store_.AddRequest(
       {create_command, request_time_ + request.timeout,
@@ -231,6 +247,10 @@ void CallCoordinator::HandleJoin(const JoinCallRequest& request, const Callback<
          const ParticipantAccess access = stored != nullptr
                                               ? FindRecord()->settings.GetAccess(stored->ToParticipant())
                                               : ParticipantAccess{.permissions = {}, .is_waiting = true};
+         // This join has ended a stream. The edge repeats it.
+         if (stored != nullptr && !access.is_waiting && live_streams_.HasOpenWriters())
+           return callback(
+               Error{ErrorCode::kUnavailable, "the live stream of the previous meeting is still connected"});
          callback(JoinOutcome{result->session_number, result->eviction,
                               stored != nullptr && stored->may_be_redial, access, result->forwarding});
        }});
@@ -273,7 +293,7 @@ void CallCoordinator::HandleCommand(const CommandRequest& request, std::optional
                                                          !presence_.GetPresence(session->id).is_inherited
                                                    : !meeting_.HasParticipants(record));
       change.call_id = call_id_;
-      return CallCommand{change};
+      return CallCommand{.action = change, .verdict = JudgeEntry(record, /*identity=*/{})};
     };
     if (change->action == SettingsAction::kEnd) PrepareStop(deadline);
     return AddCommand(
@@ -288,8 +308,12 @@ void CallCoordinator::HandleCommand(const CommandRequest& request, std::optional
   if (!command) command = ConvertToLiveStreamCommand(request);
   if (command) {
     command->request_time = request.time;
-    return store_.AddRequest({[command](const CallRecord&) { return *command; },
-                              std::min(deadline, request_time_ + kCommitTimeout),
+    const auto create_command = [this, command](const CallRecord& record) mutable {
+      if (auto* begin = std::get_if<BeginLiveStream>(&command->action))
+        begin->has_participants = meeting_.HasParticipants(record);
+      return *command;
+    };
+    return store_.AddRequest({create_command, std::min(deadline, request_time_ + kCommitTimeout),
                               [this, callback = std::move(callback)](const Result<CommandResult>& result) {
                                 if (!result) return callback(result.GetError());
                                 callback(CreateResponse(*FindRecord(), *result));
@@ -338,22 +362,25 @@ void CallCoordinator::AddCommand(const CommandRequest& request, Timestamp deadli
     for (const auto& [identity, destination] : change->destinations) identities->insert(identity);
     for (const BreakoutUpdate& update : change->breakout_updates) identities->insert(update.identity);
   }
-  store_.AddRequest(
-      {[id = request.id, time = request.time,
-        create_command = std::move(create_command)](const CallRecord& record) {
-         return CallCommand{.action = create_command(record).action, .id = id, .request_time = time};
-       },
-       std::min(deadline, context_.scheduler.GetNow() + kCommitTimeout),
-       [this, needs_settings = change != nullptr, identities = std::move(identities),
-        callback = std::move(callback)](const Result<CommandResult>& result) {
-         if (!result) return callback(result.GetError());
-         CommandResponse response{*result};
-         const CallSettings& settings = FindRecord()->settings;
-         response.is_excerpt = identities && AreSettingsLarge(settings);
-         if (needs_settings)
-           response.settings = response.is_excerpt ? CreateExcerpt(settings, *identities) : settings;
-         callback(std::move(response));
-       }});
+  store_.AddRequest({[id = request.id, time = request.time,
+                      create_command = std::move(create_command)](const CallRecord& record) {
+                       CallCommand command = create_command(record);
+                       command.id = id;
+                       command.request_time = time;
+                       return command;
+                     },
+                     std::min(deadline, context_.scheduler.GetNow() + kCommitTimeout),
+                     [this, needs_settings = change != nullptr, identities = std::move(identities),
+                      callback = std::move(callback)](const Result<CommandResult>& result) {
+                       if (!result) return callback(result.GetError());
+                       CommandResponse response{*result};
+                       const CallSettings& settings = FindRecord()->settings;
+                       response.is_excerpt = identities && AreSettingsLarge(settings);
+                       if (needs_settings)
+                         response.settings =
+                             response.is_excerpt ? CreateExcerpt(settings, *identities) : settings;
+                       callback(std::move(response));
+                     }});
 }
 
 void CallCoordinator::StartRecordingRequest() {
@@ -421,6 +448,7 @@ bool CallCoordinator::RunMaintenance() {
   breakout_supervisor_.RunMaintenance(*record);
   live_streams_.OfferStreams(*record);
   meeting_.RunMaintenance(*record);
+  streamed_meeting_.RunMaintenance(*record);
   const bool has_pending_edges = speech_coverage_.RunMaintenance();
   const bool has_due_work =
       !ListDueCommands(*record).empty() || store_.HasExpired() || store_.HasObsoletePatch();

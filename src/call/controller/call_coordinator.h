@@ -11,6 +11,7 @@
 #include "call/controller/recording_monitor.h"
 #include "call/controller/slot_tracker.h"
 #include "call/controller/speech_coverage.h"
+#include "call/controller/streamed_meeting.h"
 #include "call/state/call_store.h"
 
 namespace ronde {
@@ -21,7 +22,7 @@ class CallCoordinator {
  public:
   enum class Verdict : uint8_t {
     kAccepted,
-    kDeferred,  // It returns to a call that records a later meeting, which takes a commit.
+    kDeferred,  // It returns to a call that records or streams a later meeting, which takes a commit.
     kEnded,
   };
   template <typename T>
@@ -69,6 +70,8 @@ class CallCoordinator {
   void HandleCommand(const CommandRequest& request, std::optional<ParticipantId> requester,
                      Callback<CommandResponse> callback);
 
+  // Returns nothing until the record is read.
+  std::optional<BreakoutPresence> DescribeBreakout(const BreakoutPresenceRequest& request) const;
   // See SecureCallRequest.
   void SecureCall(const Callback<std::monostate>& callback);
   // Whether the call may have another home. The call is then read again, for the sender's next attempt.
@@ -99,6 +102,8 @@ class CallCoordinator {
   CallCommand CreateStopPreparation(const CallRecord& record) const;
   // Adds that command as a request.
   void PrepareStop(Timestamp deadline);
+  // An empty `identity` stands for one that has not been in the meeting.
+  MeetingVerdict JudgeEntry(const CallRecord& record, const std::string& identity) const;
   void HandleRecord(const CallChanges* changes);
   void HandleObservation();
   void AddCommand(const CommandRequest& request, Timestamp deadline,
@@ -114,6 +119,7 @@ class CallCoordinator {
   std::function<void(bool is_commit)> on_changed_;
   PresenceTracker presence_{context_};
   RecordedMeeting meeting_;
+  StreamedMeeting streamed_meeting_{context_, call_id_, presence_, [this] { store_.ScheduleCommit(); }};
   RecordingMonitor monitor_;
   SpeechCoverage speech_coverage_{context_, recording_service_, call_id_};
   DialSupervisor dials_{context_, call_id_};

@@ -20,6 +20,7 @@ struct ControllerContext {
   CallHistory* history = nullptr;            // Without it, no timeline is kept.
   MetadataStore* metadata_store = nullptr;   // ControllerService sets it for its controllers.
   AudioFeedRegistry* audio_feeds = nullptr;  // Likewise.
+  Timestamp start_time = scheduler.GetNow();
 };
 
 }  // namespace ronde

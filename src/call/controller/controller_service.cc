@@ -262,6 +262,20 @@ void ControllerService::DescribeCall(const DescribeCallRequest& request, Timesta
   responder(std::optional(controller->DescribeCall(request)));
 }
 
+void ControllerService::DescribeBreakout(
+    const BreakoutPresenceRequest& request, Timestamp deadline,
+    const Messenger::ResponseCallback<BreakoutPresenceRequest>& responder) {
+  const Result<CallCoordinator*> coordinator = GetCoordinator(request.call_id);
+  if (!coordinator) return responder(coordinator.GetError());
+  if (const std::optional<BreakoutPresence> presence = (*coordinator)->DescribeBreakout(request))
+    return responder(*presence);
+  const Timestamp now = context_.scheduler.GetNow();
+  if (now >= deadline) return responder(MakeMovingError(request.call_id));
+  context_.scheduler.ScheduleTask(now + kEdgePollInterval, guard_.Bind([this, request, deadline, responder] {
+    DescribeBreakout(request, deadline, responder);
+  }));
+}
+
 void ControllerService::CheckEntry(const EntryCheckRequest& request,
                                    const Messenger::ResponseCallback<EntryCheckRequest>& responder) {
   if (const Status status = CheckAuthority(request.call_id); !status) return responder(status.GetError());
@@ -288,6 +302,10 @@ void ControllerService::RegisterCommandHandlers() {
           return responder(MakeMovingError(request.call_id));
         const Result<CallCoordinator*> coordinator = GetCoordinator(request.call_id, sender);
         coordinator ? (*coordinator)->HandleJoin(request, responder) : responder(coordinator.GetError());
+      }));
+  registrations_.push_back(messenger.RegisterRequestHandler<BreakoutPresenceRequest>(
+      [this](const MessageSender&, const BreakoutPresenceRequest& request, const auto& responder) {
+        DescribeBreakout(request, context_.scheduler.GetNow() + BreakoutPresenceRequest::kTimeout, responder);
       }));
   registrations_.push_back(messenger.RegisterRequestHandler<ClaimDialogRequest>(
       [this](const MessageSender& sender, const ClaimDialogRequest& request, const auto& responder) {

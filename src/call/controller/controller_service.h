@@ -51,6 +51,8 @@ class ControllerService {
   Result<uint32_t> PublishServerData(const ServerDataRequest& request);
   // Also ends the feeds that have not been renewed.
   void EndAudioFeedsIf(const std::function<bool(const CallId&)>& predicate);
+  void DescribeBreakout(const BreakoutPresenceRequest& request, Timestamp deadline,
+                        const Messenger::ResponseCallback<BreakoutPresenceRequest>& responder);
   void CheckEntry(const EntryCheckRequest& request,
                   const Messenger::ResponseCallback<EntryCheckRequest>& responder);
   bool MayHaveLeasesOfLostHome(const CallId& call_id);

@@ -5,8 +5,8 @@
 
 #include <ranges>
 
+#include "call/controller/live_stream_closer.h"
 #include "call/state/call_store.h"
-#include "call/state/waiting_session.h"
 #include "cluster/membership/rendezvous_hash.h"
 
 namespace ronde {
@@ -18,15 +18,11 @@ constexpr TimeDelta kOfferInterval = 250ms;
 constexpr TimeDelta kClaimTimeout = 3s;
 
 bool IsWaiting(const LiveStreamRecord& stream) { return stream.progress.state == LiveStreamState::kWaiting; }
-bool IsStarted(const LiveStreamRecord& stream) { return !IsWaiting(stream) && !stream.progress.IsFinal(); }
+bool IsStarted(const LiveStreamRecord& stream) { return stream.progress.IsStarted(); }
 
 bool HasStream(const CallRecord& record, bool (*predicate)(const LiveStreamRecord&)) {
   return record.head.active_stream_count &&
          std::ranges::any_of(record.live_streams | std::views::values, predicate);
-}
-
-bool IsStreamedMeetingEmpty(const CallRecord& record) {
-  return HasStream(record, IsStarted) && !HasAdmittedSession(record);
 }
 
 }  // namespace
@@ -35,16 +31,10 @@ void LiveStreamSupervisor::ListDueCommands(const CallRecord& record,
                                            std::vector<CallCommand>& commands) const {
   const WallTime now = context_.scheduler.GetWallTime();
   const Membership& membership = context_.membership;
-  // As for the call's own meeting, a step of the clock in either direction ends it at once.
-  const bool has_meeting_ended =
-      IsStreamedMeetingEmpty(record) &&
-      std::chrono::abs(now - empty_time_.value_or(record.head.presence_time)) >= kEmptyMeetingTimeout;
   for (const auto& [id, stream] : record.live_streams) {
     if (commands.size() >= CallStore::kMaxDueCount) return;
     const auto add_update = [&, &stream = stream](LiveStreamState state, LiveStreamReason reason) {
-      // A final record names its last writer, which is told to stop.
-      const bool is_released = state != LiveStreamState::kStopped;
-      commands.push_back({UpdateLiveStream{stream.id, stream.writer, {state, reason}, is_released}});
+      commands.push_back({UpdateLiveStream{stream.id, stream.writer, {state, reason}, /*is_released=*/true}});
     };
     if (stream.progress.IsFinal()) {
       if (stream.update_time + kLiveStreamRetention <= now) commands.push_back({ExpireLiveStream{id}});
@@ -54,8 +44,6 @@ void LiveStreamSupervisor::ListDueCommands(const CallRecord& record,
       } else if (stream.creation_time + kPendingStartTimeout <= now) {
         add_update(LiveStreamState::kStopped, LiveStreamReason::kNoMeeting);
       }
-    } else if (has_meeting_ended) {
-      add_update(LiveStreamState::kStopped, LiveStreamReason::kMeetingEnded);
     } else if (stream.writer) {
       // A remote writer belongs to the call's lost home, which is fenced.
       if (membership.IsRemote(stream.writer->id) || membership.IsRevoked(*stream.writer))
@@ -69,16 +57,17 @@ void LiveStreamSupervisor::ListDueCommands(const CallRecord& record,
 
 bool LiveStreamSupervisor::HandleConnectedSession(const CallRecord& record, const SessionRecord& session) {
   if (connection_sequence_ == record.head.sequence || session.timeout || !HasStream(record, IsWaiting) ||
-      HasOnlyWaited(record.settings, session))
+      !record.IsAdmitted(session))
     return false;
   connection_sequence_ = record.head.sequence;
   return true;
 }
 
 void LiveStreamSupervisor::HandleRecord(const CallRecord& record, const CallChanges* changes) {
-  empty_time_ = IsStreamedMeetingEmpty(record) ? empty_time_.value_or(record.head.presence_time)
-                                               : std::optional<WallTime>();
-  if (changes == nullptr) return;
+  if (changes == nullptr) {
+    for (const auto& [id, stream] : record.live_streams) CloseWriter(stream);
+    return;
+  }
   for (const CallEvent& event : changes->events) {
     if (!event.live_stream) continue;
     const LiveStreamRecord& stream = *event.live_stream;
@@ -86,10 +75,19 @@ void LiveStreamSupervisor::HandleRecord(const CallRecord& record, const CallChan
     spdlog::info("event=stream_updated call_id={} stream_id={} state={} reason={} detail={:?}", call_id_,
                  ToInteger(stream.id), GetName(progress.state),
                  progress.reason ? GetName(*progress.reason) : "", progress.detail);
-    if (progress.IsFinal() && stream.writer)
-      context_.messenger.Send(stream.writer->id, LiveStreamNotice{call_id_, stream.id, /*is_final=*/true});
+    CloseWriter(stream);
   }
   if (!changes->live_streams.empty()) OfferStreams(record);
+}
+
+void LiveStreamSupervisor::CloseWriter(const LiveStreamRecord& stream) {
+  if (!stream.progress.IsFinal() || !MayWriterBeConnected(context_, stream)) return;
+  context_.messenger.Send(stream.writer->id, LiveStreamNotice{call_id_, stream.id, /*is_final=*/true});
+  // The API confirms a requested stop, after which the same meeting goes on.
+  if (stream.progress.reason == LiveStreamReason::kRequested || !open_stream_ids_.insert(stream.id).second)
+    return;
+  tasks_.AddTask(CloseLiveStream(context_, call_id_, stream, TimeDelta::max()),
+                 [this, id = stream.id](const Status&) { open_stream_ids_.erase(id); });
 }
 
 void LiveStreamSupervisor::OfferStreams(const CallRecord& record) {

@@ -1,12 +1,13 @@
 #pragma once
 
+#include "base/io/task.h"
 #include "call/controller/controller_context.h"
 #include "call/state/call_changes.h"
 #include "call/state/call_commands.h"
 
 namespace ronde {
 
-// Starts and stops the live streams of one call with its admitted participants, offers those that have no
+// Starts the live streams of one call with its admitted participants, offers those that have no
 // writer to one node after the other, and releases those whose writer is gone.
 class LiveStreamSupervisor {
  public:
@@ -21,14 +22,18 @@ class LiveStreamSupervisor {
   bool HandleConnectedSession(const CallRecord& record, const SessionRecord& session);
   // Call a few times per second.
   void OfferStreams(const CallRecord& record);
+  // Whether the writer of a stream that has ended may still send. It would broadcast whoever enters now.
+  bool HasOpenWriters() const { return !open_stream_ids_.empty(); }
 
  private:
+  void CloseWriter(const LiveStreamRecord& stream);
+
   const ControllerContext& context_;
   const CallId& call_id_;
   // The call's sequence number when an admitted participant was last reported.
   uint64_t connection_sequence_ = 0;
-  // Set while a stream has started and no admitted session is open. Guests who wait move the head's time on.
-  std::optional<WallTime> empty_time_;
+  std::set<LiveStreamId> open_stream_ids_;
+  TaskSet tasks_{context_.scheduler};
 };
 
 // Tells the writers of one call where its composite and its audio are.

@@ -31,6 +31,9 @@ Timestamp PresenceTracker::ToPastTimestamp(WallTime time) const {
 
 void PresenceTracker::HandleRecord(const CallRecord& record, const CallChanges* changes) {
   const Timestamp now = context_.scheduler.GetNow();
+  // A call that had no head was inherited from a lost cell, and its edges could not report before.
+  if (std::exchange(is_head_absent_, record.head.sequence == 0) && changes == nullptr)
+    listening_start_time_ = takeover_time_ = now;
   if (changes != nullptr) {
     for (const auto& [participant_id, session] : changes->sessions) {
       if (session) {
@@ -71,6 +74,7 @@ bool PresenceTracker::HandleConnection(const CallRecord& record, const Participa
 
 std::optional<LeaveCall> PresenceTracker::HandleDeparture(const CallRecord* record,
                                                           const Departure& departure) {
+  if (departure.refused_identity) HandleRefusedJoin(*departure.refused_identity, departure.age);
   const auto entry = entries_.find(departure.participant_id);
   const SessionRecord* session = record != nullptr ? record->FindSession(departure.participant_id) : nullptr;
   // A client's own leave ends its session on any connection. A node also infers a room's leave from errors.
@@ -141,6 +145,7 @@ void PresenceTracker::RunMaintenance(const CallRecord& record) {
   std::erase_if(qualities_, [&](const auto& entry) { return record.FindSession(entry.first) == nullptr; });
   std::erase_if(resumed_timeouts_,
                 [&](const auto& entry) { return !HasTimeout(record, entry.first, entry.second); });
+  refused_joins_.RemoveExpiredSeries(context_.scheduler.GetWallTime());
   timed_out_ids_.clear();
   for (const auto& [participant_id, entry] : entries_) {
     if (HasTimedOut(entry) &&

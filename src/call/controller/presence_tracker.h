@@ -3,6 +3,7 @@
 #include <map>
 
 #include "call/controller/controller_context.h"
+#include "call/controller/refused_joins.h"
 #include "call/protocol/session_messages.h"
 #include "call/state/call_changes.h"
 #include "call/state/call_commands.h"
@@ -32,6 +33,9 @@ class PresenceTracker {
   // Returns the leave, unless it is a loss, or of a room that has a later connection.
   // `record` is null until it is read.
   std::optional<LeaveCall> HandleDeparture(const CallRecord* record, const Departure& departure);
+  void HandleRefusedJoin(const std::string& identity, TimeDelta age = {}) {
+    refused_joins_.AddAttempt(identity, context_.scheduler.GetWallTime() - age);
+  }
   void HandleQuality(ParticipantId participant_id, const QualitySample& sample);
   // Returns the quality of the session's latest connection. It is unknown if that has ended, or may have,
   // without a final sample.
@@ -46,7 +50,10 @@ class PresenceTracker {
   bool IsPresent(ParticipantId participant_id) const;
   // Whether this node has been able to hear the edges for `duration`. Until then their silence says nothing.
   bool HasListenedFor(TimeDelta duration) const;
-  // Appends a ResumeSession without `absence`.
+  // When this node began to control the call.
+  Timestamp GetTakeoverTime() const { return takeover_time_; }
+  const RefusedJoins& GetRefusedJoins() const { return refused_joins_; }
+  // Appends a ResumeSession without its verdict.
   void ListDueCommands(const CallRecord& record, std::vector<CallCommand>& commands) const;
 
   WallTime ToWallTime(Timestamp time) const;
@@ -67,12 +74,15 @@ class PresenceTracker {
   std::map<ParticipantId, Entry> entries_;
   std::map<ParticipantId, LeaveCall> leaves_;
   std::map<ParticipantId, QualitySample> qualities_;
+  RefusedJoins refused_joins_;
   // The sessions that were reported after a timeout, with the sequence number of that timeout.
   std::map<ParticipantId, uint64_t> resumed_timeouts_;
   // As of the last maintenance: those that have timed out, or have since lost the right to resume.
   std::vector<ParticipantId> timed_out_ids_;
   Timestamp listening_start_time_ = context_.scheduler.GetNow();
   Timestamp maintenance_time_ = listening_start_time_;
+  Timestamp takeover_time_ = listening_start_time_;
+  bool is_head_absent_ = false;
 };
 
 }  // namespace ronde

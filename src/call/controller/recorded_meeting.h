@@ -1,6 +1,6 @@
 #pragma once
 
-#include "call/controller/presence_tracker.h"
+#include "call/controller/meeting_presence.h"
 #include "recording/service/recording_service.h"
 
 namespace ronde {
@@ -10,7 +10,7 @@ namespace ronde {
 class RecordedMeeting {
  public:
   // `on_changed` runs when a command may have become due.
-  RecordedMeeting(const ControllerContext& context, const PresenceTracker& presence,
+  RecordedMeeting(const ControllerContext& context, const CallId& call_id, const PresenceTracker& presence,
                   RecordingService& recording_service, std::function<void()> on_changed);
 
   // These three take the committed record.
@@ -45,6 +45,8 @@ class RecordedMeeting {
     Timestamp stop_time;
   };
 
+  // Returns nothing unless the recording is bound.
+  std::optional<Meeting> FindMeeting(const CallRecord& record) const;
   bool HasContinued(const RecordingIntent& recording) const;
   Deadlines GetDeadlines(const RecordingIntent& recording, const Absence& absence) const;
 
@@ -52,6 +54,7 @@ class RecordedMeeting {
   const PresenceTracker& presence_;
   RecordingService& recording_service_;
   const std::function<void()> on_changed_;
+  MeetingPresence meeting_presence_;
   // The call's sequence number when a participant of the meeting was last reported as connected.
   uint64_t connection_sequence_ = 0;
   Deadlines deadlines_;  // Of the committed absence.

@@ -211,8 +211,9 @@ const Participant* Roster::FindEarliestParticipant() const {
 }
 
 bool Roster::HasConfirmedParticipant() const {
-  return std::ranges::any_of(entries_,
-                             [](const auto& entry) { return !entry.second.participant.is_unconfirmed; });
+  return std::ranges::any_of(entries_, [](const auto& entry) {
+    return !entry.second.participant.is_unconfirmed && entry.second.visibility != Visibility::kWaiting;
+  });
 }
 
 std::vector<Participant> Roster::ListParticipants(size_t offset, size_t max_count) const {

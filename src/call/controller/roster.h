@@ -48,7 +48,7 @@ class Roster {
   const Participant* FindParticipant(ParticipantId participant_id) const;
   // Returns the listed participant who joined first, or null.
   const Participant* FindEarliestParticipant() const;
-  // See `Participant::is_unconfirmed`.
+  // See `Participant::is_unconfirmed`. Those who wait do not count.
   bool HasConfirmedParticipant() const;
   // The listed ones, in order of participant ID.
   std::vector<Participant> ListParticipants(size_t offset, size_t max_count) const;

@@ -65,6 +65,8 @@ class PartnerCell {
 
   const HomeContext& context_;
   std::set<CellId> busy_cell_ids_;
+  // See `CellProtection::renewal_time`.
+  std::map<CellId, WallTime> renewal_times_;
   TaskSet tasks_;
   const Task<bool> steps_;
 };

@@ -121,6 +121,7 @@ Task<Result<std::string>> PartnerCell::WatchLease(CellRecord cell) {
   std::optional<Revision> revision;
   Timestamp change_time = scheduler.GetNow();
   Timestamp read_error_time = Timestamp::min();
+  WallTime read_time;
   while (context_.GetTable().FindCell(cell.id)->protection == cell.protection && IsResponsible()) {
     const Timestamp now = scheduler.GetNow();
     if (now - change_time >= kCellFenceTimeout / 2) poll_directory();
@@ -136,15 +137,18 @@ Task<Result<std::string>> PartnerCell::WatchLease(CellRecord cell) {
       transaction.conditions = {{verdict_key, 0}};
       transaction.writes = {{verdict_key, std::string(kReleasedVerdict)}};
     }
+    const WallTime request_time = scheduler.GetWallTime();
     const Result<MetadataResponse> response = co_await AwaitTransaction(context_.metadata_store, transaction);
     if (!response) read_error_time = scheduler.GetNow();
     if (response && !response->reads.at(1).empty()) co_return response->reads[1][0].value;
     if (response && revision != GetKeyRevision(response->reads[0])) {
       // Only a change shows that the cell is alive.
       if (!revision) outage_time = Timestamp::max();
+      if (revision) renewal_times_[cell.id] = read_time;
       revision = GetKeyRevision(response->reads[0]);
       change_time = scheduler.GetNow();
     }
+    if (response) read_time = request_time;
     const TimeDelta remaining = change_time + kCellFenceTimeout - scheduler.GetNow();
     const TimeDelta delay = remaining > 0us ? std::min(remaining, kLeasePollInterval) : kLeasePollInterval;
     co_await SleepFor(scheduler, delay);
@@ -161,6 +165,8 @@ Task<Status> PartnerCell::DeclareLoss(CellRecord cell) {
     if (!has_declared) return kOk;
     protection.state = ProtectionState::kLost;
     protection.takeover_time = context_.scheduler.GetWallTime();
+    if (const auto renewal = renewal_times_.find(cell.id); renewal != renewal_times_.end())
+      protection.renewal_time = renewal->second;
     // So neither cell can be fenced before the calls have moved, and no cell has a lost partner.
     for (CellRecord& row : table.cells) {
       if (row.protection.HasPartner() && (row.id == self || row.protection.partner == cell.id))

@@ -48,6 +48,7 @@ struct LiveStreamProgress {
   std::string detail;
 
   bool IsFinal() const { return state == LiveStreamState::kStopped || state == LiveStreamState::kFailed; }
+  bool IsStarted() const { return state != LiveStreamState::kWaiting && !IsFinal(); }
   bool operator==(const LiveStreamProgress&) const = default;
   RONDE_SERIALIZE(state, reason, detail)
 };
@@ -88,6 +89,8 @@ struct BeginLiveStream {
   LiveStreamId id{};
   LiveStreamParameters parameters;
   std::string ciphertext;
+  // Set by the controller. Without participants, the stream waits for a meeting.
+  bool has_participants = false;
 
   RONDE_SERIALIZE(id, parameters, ciphertext)
 };
@@ -131,10 +134,24 @@ struct LiveStreamNotice {
   RONDE_SERIALIZE(call_id, id, is_final, has_started)
 };
 
+// To the last writer of a final stream. After the response, it sends nothing more.
+struct CloseLiveStreamRequest {
+  static constexpr MessageType kType{"call.close_live_stream", PriorityChannel::kControl};
+  using Response = std::monostate;
+
+  CallId call_id;
+  LiveStreamId id{};
+
+  RONDE_SERIALIZE(call_id, id)
+};
+
 // From the controller to the call's writers, on each change and at `kInterval`.
 struct LiveStreamInputs {
   static constexpr MessageType kType{"call.live_stream_inputs", PriorityChannel::kControl};
   static constexpr TimeDelta kInterval = 1s;
+  // A writer without inputs for this long disconnects, since it would not learn of a stop. It outlasts a
+  // controller's failover.
+  static constexpr TimeDelta kTimeout = 10s;
 
   CallId call_id;
   std::map<LiveStreamId, NodeIdentity> writers;

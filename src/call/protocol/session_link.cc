@@ -112,6 +112,7 @@ void SessionLink::HandleMembershipChange() {
 Departure SessionLink::DescribeLeave(const Leave& leave) const {
   Departure departure = leave.departure;
   departure.age = scheduler_.GetNow() - leave.time;
+  if (departure.type == Departure::Type::kUnadmitted) departure.refused_identity = leave.identity;
   return departure;
 }
 

@@ -25,8 +25,9 @@ struct Departure {
   // It may have ended this much earlier, during a pause of its node.
   TimeDelta uncertainty{};
   std::optional<ConnectionQuality> quality;
+  std::optional<std::string> refused_identity;  // Of kUnadmitted.
 
-  RONDE_SERIALIZE(participant_id, generation, type, age, uncertainty, quality)
+  RONDE_SERIALIZE(participant_id, generation, type, age, uncertainty, quality, refused_identity)
 };
 
 struct NewSession {

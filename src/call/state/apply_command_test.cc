@@ -112,9 +112,8 @@ TEST_F(ApplyCommandTest, RecordingWaitsAgainIfItsOnlyJoinWasRefused) {
 TEST_F(ApplyCommandTest, RecordingPassesFromARefusedJoinToTheJoinThatItExcluded) {
   Apply({BeginRecording{"recording", now}});
   Apply({CreateJoin(1, "alice")});
-  JoinCall join = CreateJoin(2, "bob");
-  join.absence = Absence{now, now, now + kResumeTimeout, StopReason::kParticipantsLost};
-  Apply({join});
+  Apply({.action = CreateJoin(2, "bob"),
+         .verdict = {Absence{now, now, now + kResumeTimeout, StopReason::kParticipantsLost}}});
   ASSERT_FALSE(record.head.recording->Includes(*record.FindSession("bob")));
   Apply({LeaveCall{ParticipantId{1}, now, /*is_unadmitted=*/true}});
   EXPECT_TRUE(record.head.recording->Includes(*record.FindSession("bob")));
@@ -180,6 +179,8 @@ CallCommand GenerateCommand(uint64_t step, WallTime now) {
   const std::string identity = *rc::gen::element<std::string>("a", "b", "c");
   const std::optional<Absence> absence =
       *rc::gen::arbitrary<bool>() ? std::optional(Absence{now, now, now + 10s}) : std::nullopt;
+  const MeetingVerdict verdict{absence,
+                               absence ? MeetingVerdict::Streams::kEnd : MeetingVerdict::Streams::kContinue};
   const LiveStreamId stream_id{step / 15};
   const NodeIdentity node{NodeId{*rc::gen::element(1U, 2U)}};
   switch (*rc::gen::resize(100, rc::gen::inRange(0, 16))) {
@@ -188,7 +189,7 @@ CallCommand GenerateCommand(uint64_t step, WallTime now) {
     case 1:
       return {TimeOutSession{earlier_id, now}};
     case 2:
-      return {ResumeSession{earlier_id, absence}};
+      return {.action = ResumeSession{earlier_id}, .verdict = verdict};
     case 3:
       return {CloseMeeting()};
     case 4:
@@ -203,7 +204,8 @@ CallCommand GenerateCommand(uint64_t step, WallTime now) {
     case 8:
       return {ContinueRecording()};
     case 9:
-      return {BeginLiveStream{stream_id, {.destination_hash = identity}, "ciphertext"}};
+      return {BeginLiveStream{
+          stream_id, {.destination_hash = identity}, "ciphertext", *rc::gen::arbitrary<bool>()}};
     case 10:
       return {ClaimLiveStream{stream_id, node}};
     case 11:
@@ -214,7 +216,7 @@ CallCommand GenerateCommand(uint64_t step, WallTime now) {
     case 12:
       return {StopLiveStream{stream_id}};
     default:
-      return {JoinCall{CreateJoin(step, identity).participant, true, absence}};
+      return {.action = JoinCall{CreateJoin(step, identity).participant, true}, .verdict = verdict};
   }
 }
 
@@ -242,9 +244,7 @@ RC_GTEST_PROP(ApplyCommandProperty, EventsPairUpAndAgreeWithTheState, ()) {
                 used_numbers.insert(event.number).second);
     } else if (event.type == kCallEnded) {
       RC_ASSERT(std::exchange(meeting_number, 0) == event.number && open_numbers.empty());
-      for (const auto& [id, progress] : streams)
-        RC_ASSERT(progress.IsFinal() ||
-                  (progress.state == LiveStreamState::kWaiting && !event.departure_reason));
+      for (const auto& [id, progress] : streams) RC_ASSERT(progress.IsFinal() || !event.departure_reason);
     } else if (event.type == kLiveStreamUpdated) {
       RC_ASSERT(!std::exchange(streams[event.live_stream->id], event.live_stream->progress).IsFinal());
       RC_ASSERT(event.live_stream->ciphertext.empty());

@@ -39,8 +39,6 @@ struct JoinCall {
   Participant participant;
   // It has an enabled source.
   bool has_media = false;
-  // Of the recorded meeting, if this join does not continue it.
-  std::optional<Absence> absence;
   JoinCredentials credentials;
   std::optional<StoredDialog> dialog;
   // Those of its enabled sources. It is refused if neither its token nor a host has granted one of them.
@@ -50,7 +48,6 @@ struct JoinCall {
 // A session that had timed out is connected again.
 struct ResumeSession {
   ParticipantId participant_id{};
-  std::optional<Absence> absence;  // As for a join, if the session is from an earlier meeting.
 };
 
 // Also deletes a session that has timed out.
@@ -171,6 +168,15 @@ struct ConfirmAbsence {};
 // A participant of the recorded meeting is connected, or anybody if the recording waits for a meeting.
 struct ContinueRecording {};
 
+// Nobody is connected, but the meeting has gone on until `leave.time`: in a breakout, or in repeated joins
+// that were refused.
+struct ProlongMeeting {
+  enum class Target : uint8_t { kRecording, kLiveStreams };
+
+  Target target = Target::kRecording;
+  RecordedLeave leave;
+};
+
 // What only the controller knows of the active recording.
 struct ReportMediaStart {
   WallTime time;
@@ -219,13 +225,24 @@ struct ExpireLiveStream {
   LiveStreamId id{};
 };
 
+// Whether a session that enters now continues the meeting. Only the controller knows who is connected.
+struct MeetingVerdict {
+  enum class Streams : uint8_t { kContinue, kEnd, kUnknown };
+
+  // Of the recorded meeting, if the session does not continue it.
+  std::optional<Absence> absence;
+  Streams streams = Streams::kContinue;
+  // The first of the identity's consecutive refused joins.
+  std::optional<WallTime> first_attempt_time;
+};
+
 struct CallCommand {
   std::variant<Barrier, ClaimCall, InheritCall, JoinCall, ResumeSession, LeaveCall, TimeOutSession,
                CloseMeeting, CloseEndedSession, ChangeSettings, ExpireSettings, BeginRecording, EndRecording,
-               MarkAbsence, ConfirmAbsence, ContinueRecording, ReportMediaStart, ReportSaveFault,
-               ReportMissingEncoder, UpdateSpeechEdges, ReportUpload, UpdateDialog, ClaimDialog, BeginDial,
-               ClaimDial, UpdateDial, ExpireDial, ReportSlots, BeginLiveStream, ClaimLiveStream,
-               UpdateLiveStream, StopLiveStream, ExpireLiveStream>
+               MarkAbsence, ConfirmAbsence, ContinueRecording, ProlongMeeting, ReportMediaStart,
+               ReportSaveFault, ReportMissingEncoder, UpdateSpeechEdges, ReportUpload, UpdateDialog,
+               ClaimDialog, BeginDial, ClaimDial, UpdateDial, ExpireDial, ReportSlots, BeginLiveStream,
+               ClaimLiveStream, UpdateLiveStream, StopLiveStream, ExpireLiveStream>
       action;
   // If it is not zero, a repeat has no effect, and gets the first result.
   uint64_t id = 0;
@@ -233,6 +250,8 @@ struct CallCommand {
   TenantLimits limits;
   // Of a command with an ID: when the cluster received it. Its repeats have the same.
   std::optional<WallTime> request_time;
+  // Set by the controller for a join, a resume and a change of the settings.
+  MeetingVerdict verdict;
 };
 
 }  // namespace ronde

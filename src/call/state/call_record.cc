@@ -14,17 +14,17 @@ const SessionRecord* CallRecord::FindSession(const std::string& identity) const 
   return entry != participant_ids_by_identity_.end() ? FindSession(entry->second) : nullptr;
 }
 
-const SessionRecord* CallRecord::FindRecordedRoom(const std::string& identity) const {
-  const auto is_recorded_room = [&](const SessionRecord& session) {
-    return session.dialog && head.recording && head.recording->Includes(session) &&
-           IsSameCaller(session.identity, identity);
+const SessionRecord* CallRecord::FindRoom(const std::string& identity,
+                                          const std::function<bool(const SessionRecord&)>& predicate) const {
+  const auto is_match = [&](const SessionRecord& session) {
+    return session.dialog && IsSameCaller(session.identity, identity) && predicate(session);
   };
   if (!ParsePinIdentity(identity)) {
     const SessionRecord* session = FindSession(identity);
-    return session != nullptr && is_recorded_room(*session) ? session : nullptr;
+    return session != nullptr && is_match(*session) ? session : nullptr;
   }
   for (const auto& [participant_id, session] : sessions_) {
-    if (is_recorded_room(session)) return &session;
+    if (is_match(session)) return &session;
   }
   return nullptr;
 }

@@ -3,6 +3,7 @@
 // The committed state of one call. See docs/develop/call-state.md.
 
 #include <algorithm>
+#include <functional>
 #include <map>
 #include <optional>
 #include <string>
@@ -57,7 +58,8 @@ struct SessionRecord {
   std::optional<JoinSequence> join_sequence;
   // Of its latest `participant.joined`.
   uint64_t event_number = 0;
-  // When it entered the current meeting: `number`, unless it has resumed from an earlier one.
+  // When it entered the current meeting: `number`, unless it was admitted by name, or has resumed from an
+  // earlier one.
   uint64_t entry_sequence = 0;
   // Set while it is reported as having left by timeout. It can resume until its token expires.
   std::optional<SessionTimeout> timeout;
@@ -74,6 +76,8 @@ struct SessionRecord {
   bool is_moved = false;
   // The identity has left or joined again since the moves up to this `move_number` brought it here.
   uint64_t closed_move_number = 0;
+  // When it began to wait, or zero. "Admit all" rewrites no session, so this stays after that admission.
+  uint64_t waiting_sequence = 0;
   Bytes unknown_fields;
 
   // It only keeps `closed_move_number`, until the resume tokens from before those moves have expired.
@@ -89,7 +93,7 @@ struct SessionRecord {
   bool operator==(const SessionRecord&) const = default;
   RONDE_SERIALIZE(id, number, identity, name, join_sequence, event_number, entry_sequence, timeout,
                   credentials, dialog, may_be_redial, permissions, has_joined_waiting, move_number, is_moved,
-                  closed_move_number)
+                  closed_move_number, waiting_sequence)
 };
 
 // No participant of a recorded meeting is connected.
@@ -113,9 +117,11 @@ struct Exclusion {
   bool is_rejoin = false;
   // That join was another call of a room.
   bool is_redial = false;
+  // That of the settings before this entry. A session that began to wait later had not entered the meeting.
+  uint64_t admission_sequence = 0;
 
   bool operator==(const Exclusion&) const = default;
-  RONDE_SERIALIZE(sequence, join_time, is_rejoin, is_redial)
+  RONDE_SERIALIZE(sequence, join_time, is_rejoin, is_redial, admission_sequence)
 };
 
 struct RecordedLeave {
@@ -164,10 +170,13 @@ struct RecordingIntent {
     return id == recording_id || std::ranges::count(earlier_ids, recording_id) > 0;
   }
   bool IsBound() const { return binding_sequence != 0; }
-  // Whether `session` is a participant of the recorded meeting.
+  // Whether `session` is a participant of the recorded meeting, provided that it does not wait.
   bool Includes(const SessionRecord& session) const {
-    return IsBound() && !session.is_moved && (!exclusion || session.entry_sequence < exclusion->sequence) &&
-           (!session.timeout || session.timeout->sequence > binding_sequence);
+    return IsBound() && !session.is_moved &&
+           (!exclusion || (session.entry_sequence < exclusion->sequence &&
+                           session.waiting_sequence <= exclusion->admission_sequence)) &&
+           (!session.timeout ||
+            (session.timeout->sequence > binding_sequence && !session.timeout->was_waiting));
   }
   bool operator==(const RecordingIntent&) const = default;
   RONDE_SERIALIZE(id, request_time, sequence, binding_sequence, entry_count, has_media, last_leave, absence,
@@ -262,6 +271,8 @@ struct CallHead {
   std::optional<uint64_t> id;
   // A move may have a `Move::pending_sequence`.
   bool has_pending_moves = false;
+  // The meeting's last leave or eviction, while the call has an active stream.
+  std::optional<RecordedLeave> streamed_leave;
   Bytes unknown_fields;
 
   // An active call has a timeout pending, so it needs a controller although no edge may report it.
@@ -274,7 +285,7 @@ struct CallHead {
                   recording, stop_request_time, recent_results, expiry_time, closed_sessions, room_filter,
                   credentials, pending_dial_count, recent_leavers, generation_offset, is_metered, meter,
                   active_stream_count, first_held_sequence, dropped_results, settings_patch, id,
-                  has_pending_moves)
+                  has_pending_moves, streamed_leave)
 };
 
 class CallRecord {
@@ -298,8 +309,17 @@ class CallRecord {
   const SessionRecord* FindSession(ParticipantId participant_id) const;
   // An identity has at most one session.
   const SessionRecord* FindSession(const std::string& identity) const;
-  // Returns a room of the recorded meeting for which a session of `identity` would be another call.
-  const SessionRecord* FindRecordedRoom(const std::string& identity) const;
+  // A session is in the meeting exactly while it does not wait.
+  bool IsAdmitted(const SessionRecord& session) const {
+    return !settings.GetAccess(session.ToParticipant()).is_waiting;
+  }
+  // Whether `session` is a participant of the recorded meeting.
+  bool IsRecorded(const SessionRecord& session) const {
+    return head.recording && head.recording->Includes(session) && IsAdmitted(session);
+  }
+  // Returns a room that satisfies `predicate`, and for which a session of `identity` would be another call.
+  const SessionRecord* FindRoom(const std::string& identity,
+                                const std::function<bool(const SessionRecord&)>& predicate) const;
   // Counts those without `timeout`.
   size_t GetOpenSessionCount() const { return open_session_count_; }
   // Whether its join adds a participant to the tenant: it neither replaces an open session nor follows a

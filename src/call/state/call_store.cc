@@ -245,8 +245,14 @@ Result<CallRecord> CallStore::DecodeRecord(const MetadataResponse& response) {
 }
 
 InheritCall CallStore::CreateInheritance(uint64_t min_sequence) const {
-  const WallTime loss_time = std::min(lost_protection_.takeover_time, context_.scheduler.GetWallTime()) -
-                             kCellFenceTimeout - kLeaseGrantWindow;
+  const CallHead& head = committed_.head;
+  // A takeover can be any time late, so only the last signs of life show until when the meeting went on.
+  const WallTime activity_time =
+      std::max({lost_protection_.renewal_time.value_or(WallTime()), head.presence_time,
+                head.recording ? GetCreationTime(head.recording->id) : WallTime()});
+  const WallTime loss_time =
+      std::min(activity_time, std::min(lost_protection_.takeover_time, context_.scheduler.GetWallTime()) -
+                                  kCellFenceTimeout - kLeaseGrantWindow);
   return {{context_.membership.GetSelf().identity.id,
            Incarnation{CombineGenerationAndRevision(lost_protection_.partner_generation, 0)}},
           lost_protection_.generation,

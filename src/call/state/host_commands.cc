@@ -61,8 +61,11 @@ Status CheckModerator(const CallRecord& record, ParticipantId moderator_id) {
 
 void AdmitAll(Transition& transition, CallSettings& settings) {
   settings.admission_sequence = transition.TakeSequence();
-  for (auto entry = settings.overrides.begin(); entry != settings.overrides.end();)
-    entry = ClearWaitingFlag(settings, entry);
+  for (auto entry = settings.overrides.begin(); entry != settings.overrides.end();) {
+    // No moderator sees an identity without an open session.
+    const SessionRecord* session = transition.record.FindSession(entry->first);
+    entry = session != nullptr && !session->timeout ? ClearWaitingFlag(settings, entry) : std::next(entry);
+  }
   transition.AddEvent(CallEventType::kCallAdmitted);
 }
 

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include "call/state/transition.h"
-#include "call/state/waiting_session.h"
 
 namespace ronde {
 namespace {
@@ -27,6 +26,7 @@ void StoreProgress(Transition& transition, LiveStreamRecord stream, LiveStreamPr
     head.expiry_time = std::max(head.expiry_time, transition.now + kLiveStreamRetention);
   }
   head.active_stream_count = active_count > 0 ? std::optional(active_count) : std::nullopt;
+  if (active_count == 0) head.streamed_leave.reset();
   if (previous == nullptr || previous->progress != stream.progress) {
     CallEvent& event = transition.AddEvent(CallEventType::kLiveStreamUpdated);
     event.live_stream = stream;
@@ -80,7 +80,7 @@ Status Apply(Transition& transition, const BeginLiveStream& command) {
                  .ciphertext = command.ciphertext,
                  .sequence = transition.TakeSequence(),
                  .creation_time = transition.now},
-                {HasAdmittedSession(record) ? LiveStreamState::kConnecting : LiveStreamState::kWaiting});
+                {command.has_participants ? LiveStreamState::kConnecting : LiveStreamState::kWaiting});
   return kOk;
 }
 

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include "call/state/transition.h"
-#include "call/state/waiting_session.h"
 
 namespace ronde {
 namespace {
@@ -36,21 +35,26 @@ void BindRecording(Transition& transition, uint64_t sequence) {
 
 }  // namespace
 
-void AddRecordedEntry(Transition& transition, const SessionRecord& session,
-                      const std::optional<Absence>& absence, bool has_media) {
+void AddRecordedEntry(Transition& transition, const SessionRecord& session, bool has_media) {
   std::optional<RecordingIntent>& recording = transition.head.recording;
-  if (!recording || (!absence && HasOnlyWaited(transition.record.settings, session))) return;
-  const SessionRecord* predecessor = transition.record.FindSession(session.identity);
-  const bool is_redial = session.dialog && (absence || recording->exclusion) &&
-                         transition.record.FindRecordedRoom(session.identity) != nullptr;
-  const bool is_rejoin = is_redial || (predecessor != nullptr && recording->Includes(*predecessor));
+  if (!recording) return;
+  const CallRecord& record = transition.record;
+  const std::optional<Absence>& absence = transition.verdict.absence;
+  const SessionRecord* predecessor = record.FindSession(session.identity);
+  const bool is_redial =
+      session.dialog && (absence || recording->exclusion) &&
+      record.FindRoom(session.identity, std::bind_front(&CallRecord::IsRecorded, &record)) != nullptr;
+  const bool is_rejoin = is_redial || (predecessor != nullptr && record.IsRecorded(*predecessor));
+  const WallTime join_time =
+      is_rejoin ? transition.verdict.first_attempt_time.value_or(transition.now) : transition.now;
   if (recording->exclusion) {
     // A new participant who came first does not keep an earlier one from continuing the meeting.
     if (is_rejoin && !absence) {
       std::ignore = Apply(transition, ContinueRecording());
     } else if ((is_rejoin && !recording->exclusion->is_rejoin) ||
                (is_redial && !recording->exclusion->is_redial)) {
-      recording->exclusion = {recording->exclusion->sequence, transition.now, is_rejoin, is_redial};
+      recording->exclusion = {recording->exclusion->sequence, join_time, is_rejoin, is_redial,
+                              recording->exclusion->admission_sequence};
     }
     return;
   }
@@ -58,7 +62,8 @@ void AddRecordedEntry(Transition& transition, const SessionRecord& session,
     BindRecording(transition, session.entry_sequence);
   } else if (absence) {
     std::ignore = Apply(transition, MarkAbsence{*absence});
-    recording->exclusion = {session.entry_sequence, transition.now, is_rejoin, is_redial};
+    recording->exclusion = {session.entry_sequence, join_time, is_rejoin, is_redial,
+                            record.settings.admission_sequence};
     return;
   } else {
     recording->absence.reset();
@@ -67,37 +72,10 @@ void AddRecordedEntry(Transition& transition, const SessionRecord& session,
   if (has_media) std::ignore = Apply(transition, ReportMediaStart{transition.now});
 }
 
-void AddRecordedLeave(Transition& transition, const SessionRecord& session, WallTime time,
-                      TimeDelta uncertainty) {
-  std::optional<RecordingIntent>& recording = transition.head.recording;
-  if (!recording || !recording->Includes(session) || HasOnlyWaited(transition.record.settings, session))
-    return;
-  RecordedLeave leave{time, time - uncertainty, session.identity};
-  // It had resumed while nothing could be committed, and so no composite could start.
-  if (recording->absence && leave.certain_time > recording->absence->empty_time + kResumeGracePeriod)
-    std::ignore = Apply(transition, ReportMissingEncoder{recording->absence->empty_time, time});
-  // A time in the future is from before a step of the clock.
-  if (const std::optional<RecordedLeave>& last = recording->last_leave;
-      last && last->time <= transition.now) {
-    const WallTime certain_time = std::max(leave.certain_time, last->certain_time);
-    if (last->time > leave.time) leave = *last;
-    leave.certain_time = certain_time;
-  }
-  recording->last_leave = leave;
-  recording->absence.reset();
-}
-
-void AddRecordedEviction(Transition& transition, const SessionRecord& session) {
-  const std::optional<RecordingIntent>& recording = transition.head.recording;
-  // The removal of a lost participant does not show that it was present.
-  AddRecordedLeave(transition, session,
-                   recording && recording->absence ? recording->absence->empty_time : transition.now, {});
-}
-
 void RemoveRecordedEntry(Transition& transition, const SessionRecord& session) {
   std::optional<RecordingIntent>& recording = transition.head.recording;
-  if (!recording || !recording->Includes(session) || session.entry_sequence < recording->binding_sequence ||
-      HasOnlyWaited(transition.record.settings, session) || --recording->entry_count > 0)
+  if (!transition.record.IsRecorded(session) || session.entry_sequence < recording->binding_sequence ||
+      --recording->entry_count > 0)
     return;
   const bool has_later_sessions = recording->exclusion.has_value();
   recording = {.id = recording->id,

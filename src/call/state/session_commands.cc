@@ -63,7 +63,6 @@ void AddTombstone(Transition& transition, const SessionRecord& session, const Le
 }
 
 void EndMeeting(Transition& transition, std::optional<DepartureReason> reason) {
-  StopLiveStreams(transition, reason ? LiveStreamReason::kCallEnded : LiveStreamReason::kMeetingEnded);
   if (transition.head.meeting_number == 0) return;
   CallEvent& event = transition.AddEvent(CallEventType::kCallEnded);
   event.number = std::exchange(transition.head.meeting_number, 0);
@@ -84,7 +83,7 @@ CallEvent& AddSessionEvent(Transition& transition, CallEventType type, const Ses
 void CloseSession(Transition& transition, const SessionRecord& session, DepartureReason reason,
                   WallTime time) {
   if (!session.timeout) ReportDeparture(transition, session, reason, time);
-  if (reason == DepartureReason::kRemoved) AddRecordedEviction(transition, session);
+  if (reason == DepartureReason::kRemoved) EvictFromMeeting(transition, session);
   transition.changes.sessions[session.id] = std::nullopt;
   auto& closed_sessions = transition.head.closed_sessions;
   std::erase_if(closed_sessions,
@@ -98,7 +97,7 @@ void CloseSession(Transition& transition, const SessionRecord& session, Departur
 void CloseMovedSession(Transition& transition, const SessionRecord& session, const CallId& destination) {
   CloseSession(transition, session, DepartureReason::kMoved, transition.now);
   if (!session.timeout) transition.changes.events.back().destination = destination;
-  AddRecordedLeave(transition, session, transition.now, {});
+  EvictFromMeeting(transition, session);
   if (!session.dialog) return;
   SessionRecord retained = session;
   retained.timeout = {transition.TakeSequence(), transition.now};
@@ -126,7 +125,6 @@ Status Apply(Transition& transition, const JoinCall& command) {
   if (const Status status = MarkDialAsAnswered(transition, participant.id); !status) return status;
   transition.head.credentials.AddCredentials(command.credentials);
 
-  std::optional<Absence> absence = command.absence;
   uint64_t move_number = participant.move_number;
   uint64_t closed_move_number = 0;
   if (const SessionRecord* predecessor = transition.record.FindSession(participant.identity)) {
@@ -141,8 +139,8 @@ Status Apply(Transition& transition, const JoinCall& command) {
         return Error{ErrorCode::kConflict, "another node has followed the move of this room"};
       // The answer to the client's previous attempt was lost, so it has no token with which to resume.
       if (!predecessor->timeout && transition.head.recording && transition.head.recording->entry_count == 1 &&
-          transition.head.recording->Includes(*predecessor))
-        absence.reset();
+          transition.record.IsRecorded(*predecessor))
+        transition.verdict.absence.reset();
     } else if (participant.join_sequence && participant.join_sequence->IsFollower() &&
                !predecessor->is_moved && predecessor->move_number >= participant.move_number) {
       return Error{ErrorCode::kConflict, "the identity has joined again since this connection was moved"};
@@ -167,23 +165,26 @@ Status Apply(Transition& transition, const JoinCall& command) {
       .permissions = participant.permissions,
       .has_joined_waiting = *is_waiting,
       .move_number = move_number,
-      .closed_move_number = closed_move_number};
+      .closed_move_number = closed_move_number,
+      .waiting_sequence = *is_waiting ? result.session_number : 0};
   OpenSession(transition, session, /*is_resumed=*/false);
-  AddRecordedEntry(transition, session, absence, command.has_media);
-  return kOk;
+  return *is_waiting ? kOk : EnterMeeting(transition, session, command.has_media);
 }
 
 Status Apply(Transition& transition, const ResumeSession& command) {
   const SessionRecord* stored = transition.record.FindSession(command.participant_id);
   if (stored == nullptr || !stored->timeout || stored->is_moved) return kOk;
   SessionRecord session = *stored;
-  const std::optional<RecordingIntent>& recording = transition.head.recording;
-  const bool is_recorded = recording && recording->Includes(session);
-  if (!is_recorded) session.entry_sequence = transition.TakeSequence();
+  const bool is_admitted = transition.record.IsAdmitted(session);
+  const bool is_recorded = transition.record.IsRecorded(session);
+  if (!is_recorded) {
+    session.entry_sequence = transition.TakeSequence();
+    session.waiting_sequence = is_admitted ? 0 : session.entry_sequence;
+  }
   OpenSession(transition, session, /*is_resumed=*/true);
-  if (is_recorded) return Apply(transition, ContinueRecording());
-  AddRecordedEntry(transition, session, command.absence, /*has_media=*/false);
-  return kOk;
+  if (!is_recorded) return is_admitted ? EnterMeeting(transition, session, /*has_media=*/false) : kOk;
+  std::ignore = Apply(transition, ContinueRecording());
+  return AddStreamedEntry(transition);
 }
 
 Status Apply(Transition& transition, const LeaveCall& command) {
@@ -193,7 +194,7 @@ Status Apply(Transition& transition, const LeaveCall& command) {
   if (session->is_moved) return kOk;
   AddTombstone(transition, *session, command);
   RecordLeaver(transition, *session);
-  AddRecordedLeave(transition, *session, command.time, command.uncertainty);
+  LeaveMeeting(transition, *session, command.time, command.uncertainty);
   if (command.is_unadmitted) RemoveRecordedEntry(transition, *session);
   return kOk;
 }
@@ -223,6 +224,7 @@ Status Apply(Transition& transition, const CloseEndedSession& /*command*/) {
   if (!sessions.empty())
     CloseSession(transition, sessions.begin()->second, DepartureReason::kCallEnded, transition.now);
   if (sessions.size() > 1) return kOk;
+  StopLiveStreams(transition, LiveStreamReason::kCallEnded);
   EndMeeting(transition, DepartureReason::kCallEnded);
   transition.head.end_sequence = 0;
   return kOk;

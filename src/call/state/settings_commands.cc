@@ -164,6 +164,7 @@ Status Apply(Transition& transition, const ChangeSettings& command) {
       !status && command.action != SettingsAction::kUpdateBreakout)
     return status;
   if (Status status = CheckRestrictionCount(transition.record, command, settings); !status) return status;
+  if (Status status = ApplyWaitingChanges(transition, command.identity, settings); !status) return status;
   StoreSettings(transition, std::move(settings));
   return kOk;
 }

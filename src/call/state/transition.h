@@ -11,6 +11,7 @@ struct Transition {
   const CallRecord& record;
   const WallTime now;
   const TenantLimits limits;
+  MeetingVerdict verdict;
   CallChanges changes{record.head};
   CallHead& head = changes.head;
 
@@ -41,6 +42,18 @@ void CloseSession(Transition& transition, const SessionRecord& session, Departur
 // Closes the session, or keeps a room's as timed out. See `MoveParticipants`.
 void CloseMovedSession(Transition& transition, const SessionRecord& session, const CallId& destination);
 CallEvent& AddSessionEvent(Transition& transition, CallEventType type, const SessionRecord& session);
+
+// meeting_commands.cc
+Status Apply(Transition& transition, const ProlongMeeting& command);
+// Stops the live streams if their meeting is over, and fails while that is unknown.
+Status AddStreamedEntry(Transition& transition);
+// For a session that does not wait. It includes the above.
+Status EnterMeeting(Transition& transition, const SessionRecord& session, bool has_media);
+// These two do nothing for a session that waits. The second is for one that a host takes out of the meeting.
+void LeaveMeeting(Transition& transition, const SessionRecord& session, WallTime time, TimeDelta uncertainty);
+void EvictFromMeeting(Transition& transition, const SessionRecord& session);
+// Call before `settings` are stored. They may admit all, and admit `identity` or send it back.
+Status ApplyWaitingChanges(Transition& transition, const std::string& identity, const CallSettings& settings);
 
 // dialog_commands.cc
 Status Apply(Transition& transition, const UpdateDialog& command);
@@ -133,12 +146,8 @@ Status Apply(Transition& transition, const ReportMediaStart& command);
 Status Apply(Transition& transition, const ReportSaveFault& command);
 Status Apply(Transition& transition, const ReportMissingEncoder& command);
 Status Apply(Transition& transition, const ReportUpload& command);
-// These do nothing without an active recording. With `absence`, the session does not continue its meeting.
-void AddRecordedEntry(Transition& transition, const SessionRecord& session,
-                      const std::optional<Absence>& absence, bool has_media);
-void AddRecordedLeave(Transition& transition, const SessionRecord& session, WallTime time,
-                      TimeDelta uncertainty);
-void AddRecordedEviction(Transition& transition, const SessionRecord& session);
+// These do nothing without an active recording.
+void AddRecordedEntry(Transition& transition, const SessionRecord& session, bool has_media);
 // Undoes `AddRecordedEntry` for a session whose client never was in the call.
 void RemoveRecordedEntry(Transition& transition, const SessionRecord& session);
 // For a new controller. Marks a gap if a lost participant may have resumed without a commit.

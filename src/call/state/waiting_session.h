@@ -4,18 +4,10 @@
 
 namespace ronde {
 
-// Whether the session has been in the waiting room since its join. It then neither starts a recorded meeting
-// nor keeps one going.
-inline bool HasOnlyWaited(const CallSettings& settings, const SessionRecord& session) {
-  if (!session.has_joined_waiting || session.number < settings.admission_sequence) return false;
-  const auto entry = settings.overrides.find(session.identity);
-  return entry == settings.overrides.end() || !entry->second.is_waiting;
-}
-
-// Whether an open session has been inside the call. Guests who wait do not count.
+// Whether an open session does not wait.
 inline bool HasAdmittedSession(const CallRecord& record) {
   return std::ranges::any_of(record.GetSessions(), [&](const auto& entry) {
-    return !entry.second.timeout && !HasOnlyWaited(record.settings, entry.second);
+    return !entry.second.timeout && record.IsAdmitted(entry.second);
   });
 }
 

@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -51,6 +52,8 @@ struct CellProtection {
   uint32_t generation = 0;
   uint32_t partner_generation = 0;
   WallTime takeover_time;
+  // With `takeover_time`: the cell renewed its lease after this time, unless no watcher remembers a renewal.
+  std::optional<WallTime> renewal_time;
 
   bool HasPartner() const {
     return state == ProtectionState::kCopying || state == ProtectionState::kProtected;
@@ -60,7 +63,8 @@ struct CellProtection {
     return std::pair(term, state) > std::pair(other.term, other.state);
   }
   bool operator==(const CellProtection&) const = default;
-  RONDE_SERIALIZE(state, partner, term, loss_count, generation, partner_generation, takeover_time)
+  RONDE_SERIALIZE(state, partner, term, loss_count, generation, partner_generation, takeover_time,
+                  renewal_time)
 };
 
 struct CellRecord {

@@ -2,6 +2,7 @@
 
 #include "base/auth/tokens.h"
 #include "call/controller/command_client.h"
+#include "call/controller/live_stream_closer.h"
 #include "call/state/call_keys.h"
 #include "gateway/api/integer_parameter.h"
 #include "gateway/api/live_stream_json.h"
@@ -15,6 +16,8 @@ namespace {
 namespace json = boost::json;
 
 constexpr uint64_t kMaxStreamId = (uint64_t{1} << 48) - 1;
+// Outlasts the revocation of a failed writer.
+constexpr TimeDelta kCloseTimeout = 3s;
 
 Result<BeginLiveStream> ParseStartRequest(const LiveStreamContext& context, const ApiRequest& request) {
   const CallId& call_id = request.path_parameters.at("id");
@@ -123,6 +126,11 @@ LiveStreamRoutes::Response LiveStreamRoutes::StopStream(ApiRequest request) {
   const CommandRequest::Action stop = StopLiveStream{*id};
   const Result<CommandResponse> response = co_await ExecuteCommand(context_, call_id, stop);
   if (!response) co_return response.GetError();
+  if (response->live_stream) {
+    const LiveStreamRecord stream = *response->live_stream;
+    const Status status = co_await CloseLiveStream(context_, call_id, stream, kCloseTimeout);
+    if (!status) co_return status.GetError();
+  }
   co_return DescribeStream(call_id, *id, response->live_stream);
 }
 

@@ -21,6 +21,11 @@ LiveStreamService::LiveStreamService(const LiveStreamContext& context)
           [this](const MessageSender&, const LiveStreamNotice& notice) { HandleNotice(notice); })),
       input_handler_(context_.messenger.RegisterHandler<LiveStreamInputs>(
           [this](const MessageSender&, const LiveStreamInputs& inputs) { HandleInputs(inputs); })),
+      close_handler_(context_.messenger.RegisterRequestHandler<CloseLiveStreamRequest>(
+          [this](const MessageSender&, const CloseLiveStreamRequest& request, const auto& responder) {
+            streams_.erase({request.call_id, request.id});
+            responder(kOk);
+          })),
       membership_observer_(
           context_.membership.AddObserver({.on_view_changed = [this] { ReleaseStreamsIfDraining(); }})),
       tasks_(context_.scheduler) {}

@@ -48,6 +48,7 @@ class LiveStreamService {
   std::map<Key, Stream> streams_;
   Registration notice_handler_;
   Registration input_handler_;
+  Registration close_handler_;
   Registration membership_observer_;
   TaskSet tasks_;
 };

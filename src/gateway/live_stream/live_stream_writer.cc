@@ -12,8 +12,6 @@ constexpr TimeDelta kReconnectionTimeout = 10min;
 // A connection that has lasted this long ends a series of failures. It exceeds the time in which one that
 // stalls is closed.
 constexpr TimeDelta kStableDuration = 30s;
-// Without a controller, the writer would not learn of a stop. It outlasts a controller's failover.
-constexpr TimeDelta kInputTimeout = 10s;
 // A shorter interruption of the composite is not reported, unless it is a refusal. This outlasts a failover,
 // and the time between a meeting's last leave and its end.
 constexpr TimeDelta kVideoTimeout = 7s;
@@ -56,7 +54,7 @@ void LiveStreamWriter::SetInputs(const LiveStreamInputs& inputs) {
 std::optional<LiveStreamProgress> LiveStreamWriter::FindObstacle() const {
   if (context_.membership.IsIsolated())
     return {{LiveStreamState::kConnecting, LiveStreamReason::kNodeUnavailable, "the node is cut off"}};
-  if (context_.scheduler.GetNow() - input_time_ <= kInputTimeout) return std::nullopt;
+  if (context_.scheduler.GetNow() - input_time_ <= LiveStreamInputs::kTimeout) return std::nullopt;
   return {{LiveStreamState::kConnecting, LiveStreamReason::kNoVideo,
            "the call has no connected participant, or no controller"}};
 }

@@ -5,7 +5,6 @@
 #include "base/failover_budget.h"
 #include "pipeline/audio/audio_codec.h"
 #include "server/node/node_incarnation.h"
-#include "testing/known_issue.h"
 #include "tests/integration/calls/host_controls_test_support.h"
 #include "tests/integration/calls/rtmp_server_test_support.h"
 
@@ -164,15 +163,20 @@ TEST_F(LiveStreamTest, SurvivesAReloadAndALostConnectionOfItsOnlyParticipant) {
   EXPECT_LT(world_.GetNow() - channel_.packets.back().arrival_time, 300ms);
 }
 
-TEST_F(LiveStreamTest, KnownIssueEndsWithAMeetingThatAnOutageHasEnded) {
+TEST_F(LiveStreamTest, EndsWithAMeetingThatAnOutageHasEnded) {
   Join("alice", 0);
   StartStream();
   for (int index = 0; index < kNodeCount; ++index) cluster_.KillNode(index);
   world_.RunFor(3min);
   RestartAllNodes(EventDisk::kKept);
-  Join("bob", 1);
+  const size_t packet_count = channel_.packets.size();
+  // The new controller refuses joins while Alice may still resume.
+  ScriptedParticipant& bob = JoinAs(Role::kGuest, "bob", 1);
+  for (int attempt = 0; attempt < 10 && !bob.IsInCall(); ++attempt) Reconnect(bob, 1);
+  ASSERT_TRUE(bob.IsInCall());
   world_.RunFor(5s);
-  ExpectKnownIssue("STREAM-1", channel_.publisher_count == 0);
+  EXPECT_EQ(channel_.packets.size(), packet_count);
+  EXPECT_EQ(WaitForState("stopped").at("reason"), "meeting_ended");
 }
 
 TEST_F(LiveStreamTest, SharesTheRecordingsCompositeAndStopsOnRequest) {

@@ -57,6 +57,14 @@ class CellTakeoverTest : public HostControlsFixture<CellTest> {
   ScriptedParticipant& JoinCall(const std::string& identity, int node_index) {
     return Join(identity, node_index, call_id_);
   }
+  ScriptedParticipant& JoinUntilAdmitted(const std::string& identity, int node_index) {
+    ScriptedParticipant& participant =
+        participants_.emplace_back(client_host_, cluster_.GetEndpoints(), call_id_, identity);
+    const Timestamp deadline = world_.GetNow() + 2 * kTakeoverDeadline;
+    while (!Resume(participant, node_index, 200ms) && world_.GetNow() < deadline) world_.RunFor(10ms);
+    EXPECT_TRUE(participant.IsInCall());
+    return participant;
+  }
   bool Resume(ScriptedParticipant& participant, int node_index, TimeDelta timeout = kTakeoverDeadline) {
     participant.Connect(node_index);
     world_.RunUntil([&] { return participant.IsInCall() || !participant.is_open; }, timeout);
@@ -327,6 +335,31 @@ TEST_F(CellTakeoverTest, ContinuesARecordingThatItsFirstIdStops) {
   EXPECT_EQ(earlier.at("state"), "stopped");
   EXPECT_EQ(earlier.at("stop_reason"), "cell_lost");
   EXPECT_EQ(earlier.at_pointer("/segments/0/epoch"), first_epoch);
+}
+
+TEST_F(CellTakeoverTest, LateTakeoverRecordsNoLaterMeeting) {
+  StartCall();
+  JoinCall("first", 5 * home_);
+  RequestJson("POST", "/v1/recordings", R"({"call_id": "call"})");
+  world_.RunFor(5s);
+  cluster_.KillCell(home_);
+  cluster_.SetDirectoryKilled(true);
+  world_.RunFor(40s);
+  cluster_.SetDirectoryKilled(false);
+  const ScriptedParticipant& stranger = JoinUntilAdmitted("stranger", 5 * partner_);
+  world_.RunFor(5s);
+  EXPECT_EQ(stranger.FindLastMessage("call").at("recording"), false);
+}
+
+TEST_F(CellTakeoverTest, RecordsAReloadWhoseFirstJoinPrecedesTheTakeover) {
+  StartCall();
+  JoinCall("first", 5 * home_);
+  RequestJson("POST", "/v1/recordings", R"({"call_id": "call"})");
+  world_.RunFor(15s);
+  cluster_.KillCell(home_);
+  const ScriptedParticipant& reloaded = JoinUntilAdmitted("first", 5 * partner_);
+  world_.RunFor(5s);
+  EXPECT_EQ(reloaded.FindLastMessage("call").at("recording"), true);
 }
 
 TEST_F(CellTakeoverTest, RecordingHasAGapWhileItsOnlyCameraIsCutOffBeforeItsFirstFrame) {

@@ -1,0 +1,114 @@
+#include "call/controller/breakout_watcher.h"
+
+#include "call/protocol/breakout_id.h"
+#include "call/protocol/controller_link.h"
+
+// See base/io/task.h for why no temporary is part of a co_await expression.
+namespace ronde {
+namespace {
+
+constexpr TimeDelta kPollInterval = 1s;
+// A client repeats a refused join within this time.
+constexpr TimeDelta kJoinRepeatInterval = 3s;
+
+}  // namespace
+
+BreakoutPresence DescribeBreakout(const BreakoutPresenceRequest& request, const CallRecord& record,
+                                  const PresenceTracker& presence, WallTime now) {
+  BreakoutPresence response{.has_head = record.head.sequence != 0};
+  for (const std::string& identity : request.identities) {
+    if (const auto series = presence.GetRefusedJoins().FindSeries(identity, now))
+      response.has_connected_participant |= now - series->last_time <= kJoinRepeatInterval;
+    const SessionRecord* session = record.FindSession(identity);
+    if (session == nullptr || session->is_moved) {
+      const auto move = record.settings.moves.find(identity);
+      if (move != record.settings.moves.end() && !move->second.has_returned)
+        response.destinations[identity] = move->second.destination;
+    } else if (record.IsAdmitted(*session) && !presence.HasLeft(session->id)) {
+      const std::optional<Timestamp> loss_time = presence.GetPresence(session->id).loss_time;
+      response.has_connected_participant |= !loss_time;
+      if (loss_time)
+        response.loss_age =
+            std::min(response.loss_age.value_or(TimeDelta::max()), now - presence.ToWallTime(*loss_time));
+    }
+  }
+  return response;
+}
+
+BreakoutWatcher::BreakoutWatcher(const ControllerContext& context, const CallId& call_id,
+                                 std::function<void()> on_changed)
+    : context_(context), call_id_(call_id), on_changed_(std::move(on_changed)), tasks_(context.scheduler) {}
+
+BreakoutWatcher::IdentitiesByCall BreakoutWatcher::ListMovedIdentities(const CallRecord& record,
+                                                                       uint64_t end_sequence) const {
+  IdentitiesByCall identities;
+  for (const auto& [identity, destination] : record.settings.ListDestinations()) {
+    if (IsBreakoutOf(destination, call_id_) && record.settings.moves.at(identity).sequence < end_sequence)
+      identities[destination].insert(identity);
+  }
+  return identities;
+}
+
+void BreakoutWatcher::RunMaintenance(IdentitiesByCall identities) {
+  if (tasks_.GetTaskCount() > 0) return;
+  const Timestamp now = context_.scheduler.GetNow();
+  if (identities.empty()) {
+    poll_time_ = silence_time_ = loss_time_ = std::nullopt;
+    return;
+  }
+  if (poll_time_ && now - *poll_time_ < kPollInterval) return;
+  if (!std::exchange(poll_time_, now)) silence_time_ = now;
+  tasks_.AddTask(PollBreakouts(std::move(identities)), [this](bool is_complete) {
+    silence_time_ = is_complete ? std::nullopt : std::optional(silence_time_.value_or(*poll_time_));
+    on_changed_();
+  });
+}
+
+Task<bool> BreakoutWatcher::PollBreakouts(IdentitiesByCall identities) {
+  using Answer = std::pair<CallId, Result<BreakoutPresence>>;
+  const Membership& membership = context_.membership;
+  std::set<std::pair<CallId, std::string>> visited;
+  std::optional<Timestamp> loss_time;
+  bool is_complete = true;
+  while (!identities.empty()) {
+    Channel<Answer> answers;
+    const size_t request_count = identities.size();
+    for (auto& [call_id, call_identities] : std::exchange(identities, {})) {
+      const NodeId node_id = FindCallController(membership, call_id).id;
+      context_.messenger.Call(node_id, BreakoutPresenceRequest{call_id, std::move(call_identities)},
+                              BreakoutPresenceRequest::kTimeout + 2 * membership.GetRoundTrip(node_id),
+                              [breakout_id = call_id, callback = answers.CreateCallback()](
+                                  Result<BreakoutPresence> response) mutable {
+                                callback(Answer(breakout_id, std::move(response)));
+                              });
+    }
+    for (size_t index = 0; index < request_count; ++index) {
+      const Answer answer = co_await answers.Receive();
+      const Result<BreakoutPresence>& response = answer.second;
+      is_complete &= static_cast<bool>(response);
+      if (!response) continue;
+      if (!response->has_head && membership.GetRemoteNodes() != nullptr)
+        membership.GetRemoteNodes()->RefreshHome(answer.first);
+      if (response->has_connected_participant) presence_time_ = context_.scheduler.GetWallTime();
+      if (response->loss_age)
+        loss_time = std::max(loss_time, std::optional(context_.scheduler.GetNow() - *response->loss_age));
+      for (const auto& [identity, destination] : response->destinations) {
+        if (IsBreakoutOf(destination, call_id_) && visited.emplace(destination, identity).second)
+          identities[destination].insert(identity);
+      }
+    }
+  }
+  loss_time_ = loss_time;
+  co_return is_complete;
+}
+
+bool BreakoutWatcher::IsPresenceKnown() const {
+  return poll_time_ && (!silence_time_ || context_.scheduler.GetNow() - *silence_time_ >= kResumeGracePeriod);
+}
+
+bool BreakoutWatcher::HasRecentLoss(TimeDelta timeout) const {
+  const std::optional<Timestamp> time = std::max(loss_time_, silence_time_);
+  return !poll_time_ || (time && context_.scheduler.GetNow() - *time < timeout);
+}
+
+}  // namespace ronde

@@ -1,0 +1,313 @@
+// Who is in the meeting that a recording and a live stream cover, and when it ends.
+
+#include "tests/integration/calls/host_controls_test_support.h"
+#include "tests/integration/calls/rtmp_server_test_support.h"
+#include "tests/integration/recording/recorded_meeting_test_support.h"
+
+namespace ronde::tools {
+namespace {
+
+namespace json = boost::json;
+
+class MeetingRulesTest : public HostControlsFixture<RecordedMeetingTest> {
+ protected:
+  void StartRecordingAndStream() {
+    recording_path_ = StartRecording();
+    const json::value stream =
+        RequestJson("POST", "/v1/calls/call/streams", R"({"url": "rtmp://stream.test/live/key"})");
+    stream_path_ = "/v1/calls/call/streams/" + json::serialize(stream.at("stream_id"));
+    world_.RunFor(3s);
+  }
+  void EnableWaitingRoom() {
+    RequestJson("POST", "/v1/calls", R"({"call_id": "call", "has_waiting_room": true})");
+  }
+  void SetWaiting(const std::string& identity, bool is_waiting) {
+    RequestJson("PATCH", "/v1/calls/call/participants/" + identity,
+                json::serialize(json::object{{"is_waiting", is_waiting}}));
+  }
+  void Move(const std::string& identity, const CallId& source, const CallId& destination) {
+    RequestJson("POST", fmt::format("/v1/calls/{}/participants/{}/move", source, identity),
+                json::serialize(json::object{{"call_id", destination}}));
+    world_.RunFor(1s);
+  }
+  void ExpectRecordedAndStreamed(const ScriptedParticipant& participant) {
+    world_.RunFor(2s);
+    const size_t segment_count = CountSegments(recording_path_);
+    const size_t packet_count = channel_.packets.size();
+    world_.RunFor(5s);
+    ASSERT_TRUE(participant.IsInCall());
+    EXPECT_TRUE(IsToldOfRecording(participant));
+    EXPECT_GT(CountSegments(recording_path_), segment_count);
+    EXPECT_EQ(GetField(stream_path_, "state"), "live");
+    EXPECT_GT(channel_.packets.size(), packet_count);
+  }
+  void ExpectNeitherRecordedNorStreamed(const ScriptedParticipant& participant) {
+    EXPECT_EQ(channel_.publisher_count, 0);
+    world_.RunFor(3s);
+    ASSERT_TRUE(participant.IsInCall());
+    EXPECT_FALSE(IsToldOfRecording(participant));
+    EXPECT_EQ(GetField(stream_path_, "reason"), "meeting_ended");
+    EXPECT_EQ(channel_.publisher_count, 0);
+  }
+  // Drops the packets between the node and the other nodes. It keeps its lease.
+  void SetNodeSeparated(int node_index, bool is_separated) {
+    for (int index = 0; index < kNodeCount; ++index) {
+      if (index != node_index)
+        world_.GetNetwork().SetPartitioned(cluster_.GetNodeHost(node_index), cluster_.GetNodeHost(index),
+                                           is_separated);
+    }
+  }
+
+  SimulatedRtmpServer server_{cluster_, kNodeCount, client_host_};
+  SimulatedRtmpServer::Channel& channel_ = server_.channels["key"];
+  std::string recording_path_;
+  std::string stream_path_;
+};
+
+TEST_F(MeetingRulesTest, NewcomerAfterALossIsNotCovered) {
+  ScriptedParticipant& alice = Join("alice", edge_index_);
+  StartRecordingAndStream();
+  alice.CloseConnection();
+  world_.RunFor(7s);
+  ExpectNeitherRecordedNorStreamed(Join("stranger", edge_index_));
+}
+
+TEST_F(MeetingRulesTest, LostIdentityContinuesTheMeetingWithinItsTimeout) {
+  ScriptedParticipant& alice = Join("alice", edge_index_);
+  StartRecordingAndStream();
+  alice.CloseConnection();
+  world_.RunFor(8s);
+  ExpectRecordedAndStreamed(Join("alice", edge_index_));
+}
+
+TEST_F(MeetingRulesTest, StreamThatIsStartedAfterALossWaitsForTheNextMeeting) {
+  Join("alice", edge_index_).CloseConnection();
+  world_.RunFor(8s);
+  StartRecordingAndStream();
+  EXPECT_EQ(GetField(stream_path_, "state"), "waiting");
+  ExpectRecordedAndStreamed(Join("bob", edge_index_));
+}
+
+TEST_F(MeetingRulesTest, RemovalOfALostParticipantProlongsNothing) {
+  ScriptedParticipant& alice = Join("alice", edge_index_);
+  StartRecordingAndStream();
+  alice.CloseConnection();
+  world_.RunFor(15s);
+  RequestJson("POST", "/v1/calls/call/participants/alice/remove");
+  ExpectNeitherRecordedNorStreamed(Join("stranger", edge_index_));
+}
+
+TEST_F(MeetingRulesTest, NewcomerWhoPrecedesAResumeAfterAFailoverEndsNothing) {
+  ScriptedParticipant& alice = Join("alice", controller_index_);
+  StartRecordingAndStream();
+  cluster_.KillNode(controller_index_);
+  const ScriptedParticipant& bob = StartJoining("bob", edge_index_);
+  world_.RunFor(3s);
+  Reconnect(alice, edge_index_);
+  ExpectRecordedAndStreamed(bob);
+}
+
+TEST_F(MeetingRulesTest, ReloadAfterAFailoverContinuesTheMeeting) {
+  Join("alice", controller_index_);
+  StartRecordingAndStream();
+  cluster_.KillNode(controller_index_);
+  world_.RunFor(3s);
+  ExpectRecordedAndStreamed(StartJoining("alice", edge_index_));
+}
+
+TEST_F(MeetingRulesTest, GuestWhoWasSentBackProlongsNothing) {
+  ScriptedParticipant& host = Join("host", edge_index_);
+  Join("guest", edge_index_);
+  StartRecordingAndStream();
+  SetWaiting("guest", true);
+  Leave(host, 12s);
+  EXPECT_EQ(GetField(recording_path_, "stop_reason"), "participants_left");
+  ExpectNeitherRecordedNorStreamed(Join("stranger", edge_index_));
+}
+
+TEST_F(MeetingRulesTest, GuestWhoWaitsByAnOverrideStartsNothingAndCausesNoFault) {
+  SetWaiting("guest", true);
+  StartRecordingAndStream();
+  ScriptedParticipant& guest = JoinAs(Role::kGuest, "guest", edge_index_);
+  world_.RunFor(8s);
+  EXPECT_EQ(GetField(recording_path_, "health"), "ok");
+  EXPECT_EQ(GetField(stream_path_, "state"), "waiting");
+  Leave(guest, 13s);
+  ExpectRecordedAndStreamed(Join("host", edge_index_));
+}
+
+TEST_F(MeetingRulesTest, AdmitAllPassesOverAnAbsentIdentity) {
+  ScriptedParticipant& eve = Join("eve", edge_index_);
+  const ScriptedParticipant& wes = Join("wes", edge_index_);
+  SetWaiting("eve", true);
+  SetWaiting("wes", true);
+  Leave(eve);
+  RequestJson("POST", "/v1/calls/call/admit");
+  EXPECT_TRUE(IsWaiting(JoinAs(Role::kGuest, "eve", edge_index_)));
+  EXPECT_FALSE(IsWaiting(wes));
+}
+
+class AdmissionTest : public MeetingRulesTest, public testing::WithParamInterface<const char*> {
+ protected:
+  AdmissionTest() {
+    EnableWaitingRoom();
+    host_ = &JoinAs(Role::kModerator, "host", edge_index_);
+    guest_ = &JoinAs(Role::kGuest, "guest", edge_index_);
+    StartRecordingAndStream();
+  }
+
+  ScriptedParticipant* host_ = nullptr;
+  ScriptedParticipant* guest_ = nullptr;
+};
+
+TEST_P(AdmissionTest, AfterALossDoesNotContinueTheMeeting) {
+  host_->CloseConnection();
+  world_.RunFor(8s);
+  RequestJson("POST", GetParam());
+  world_.RunFor(50ms);
+  ExpectNeitherRecordedNorStreamed(*guest_);
+  Reconnect(*host_, edge_index_);
+  EXPECT_TRUE(IsToldOfRecording(*guest_));
+}
+
+TEST_P(AdmissionTest, MakesTheGuestAParticipantWhoseResumeContinuesTheRecording) {
+  RequestJson("POST", GetParam());
+  Leave(*host_, 12s);
+  ExpectRecordedAndStreamed(*guest_);
+  guest_->CloseConnection();
+  const ScriptedParticipant& stranger = JoinAs(Role::kGuest, "stranger", edge_index_);
+  world_.RunFor(8s);
+  RequestJson("POST", "/v1/calls/call/admit");
+  world_.RunFor(50ms);
+  ExpectNeitherRecordedNorStreamed(stranger);
+  Reconnect(*guest_, edge_index_);
+  EXPECT_TRUE(IsToldOfRecording(*guest_));
+}
+
+INSTANTIATE_TEST_SUITE_P(ByNameOrAll, AdmissionTest,
+                         testing::Values("/v1/calls/call/participants/guest/admit", "/v1/calls/call/admit"));
+
+TEST_F(MeetingRulesTest, ReloadThatAnOutageRefusesContinuesTheMeeting) {
+  ScriptedParticipant* alice = &Join("alice", edge_index_);
+  StartRecordingAndStream();
+  for (const bool sends_leave : {true, false}) {
+    GetMetadata().SetAvailable(false);
+    sends_leave ? Leave(*alice) : alice->CloseConnection();
+    alice = &StartJoining("alice", edge_index_);
+    world_.RunFor(30s);
+    GetMetadata().SetAvailable(true);
+    ASSERT_TRUE(world_.RunUntil([&] { return alice->IsInCall(); }, 5s));
+    retry_timers_.clear();
+    ExpectRecordedAndStreamed(*alice);
+  }
+}
+
+TEST_F(MeetingRulesTest, RefusedJoinsOfAStrangerProlongNothing) {
+  ScriptedParticipant& alice = Join("alice", edge_index_);
+  StartRecordingAndStream();
+  GetMetadata().SetAvailable(false);
+  Leave(alice);
+  const ScriptedParticipant& stranger = StartJoining("stranger", edge_index_);
+  world_.RunFor(30s);
+  GetMetadata().SetAvailable(true);
+  ASSERT_TRUE(world_.RunUntil([&] { return stranger.IsInCall(); }, 5s));
+  ExpectNeitherRecordedNorStreamed(stranger);
+}
+
+class BreakoutMeetingTest : public MeetingRulesTest {
+ protected:
+  BreakoutMeetingTest() {
+    StartRecordingAndStream();
+    Move("alice", "call", "call.breakout-1");
+    world_.RunFor(30s);
+  }
+
+  ScriptedParticipant& alice_ = Join("alice", edge_index_);
+};
+
+TEST_F(BreakoutMeetingTest, GoesOnAcrossTwoBreakoutsAndAFailover) {
+  Move("alice", "call.breakout-1", "call.breakout-2");
+  world_.RunFor(150s);
+  cluster_.KillNode(controller_index_);
+  world_.RunFor(30s);
+  Move("alice", "call.breakout-2", "call");
+  ExpectRecordedAndStreamed(alice_);
+}
+
+TEST_F(BreakoutMeetingTest, CoversSomebodyWhoJoinsTheMainCallMeanwhile) {
+  ExpectRecordedAndStreamed(Join("bob", edge_index_));
+}
+
+TEST_F(BreakoutMeetingTest, EndsWithTheLastLeaveOfABreakout) {
+  Leave(alice_, 12s);
+  EXPECT_EQ(GetField(recording_path_, "stop_reason"), "participants_left");
+  ExpectNeitherRecordedNorStreamed(Join("stranger", edge_index_));
+}
+
+TEST_F(BreakoutMeetingTest, WaitsForAResumeInABreakout) {
+  alice_.CloseConnection();
+  world_.RunFor(18s);
+  Reconnect(alice_, edge_index_);
+  world_.RunFor(2s);
+  Move("alice", "call.breakout-1", "call");
+  ExpectRecordedAndStreamed(alice_);
+}
+
+TEST_F(BreakoutMeetingTest, IsNotContinuedByTheBreakoutsOfALaterMeeting) {
+  alice_.CloseConnection();
+  world_.RunFor(7s);
+  const ScriptedParticipant& stranger = Join("stranger", edge_index_);
+  Join("other", edge_index_);
+  Move("other", "call", "call.breakout-1");
+  ExpectNeitherRecordedNorStreamed(stranger);
+}
+
+TEST_F(MeetingRulesTest, MoveToAnUnrelatedCallIsALeave) {
+  Join("alice", edge_index_);
+  StartRecordingAndStream();
+  Move("alice", "call", "other");
+  world_.RunFor(11s);
+  EXPECT_EQ(GetField(recording_path_, "stop_reason"), "participants_left");
+  EXPECT_EQ(GetField(stream_path_, "reason"), "meeting_ended");
+}
+
+class SeparatedWriterTest : public MeetingRulesTest {
+ protected:
+  SeparatedWriterTest() {
+    // The writer's node follows from the stream's random ID.
+    do {
+      if (!stream_path_.empty()) RequestJson("DELETE", stream_path_);
+      StartRecordingAndStream();
+      writer_index_ = GetField(stream_path_, "node_id").to_number<int>();
+    } while (writer_index_ == controller_index_);
+    api_node_index_ = controller_index_;
+  }
+
+  ScriptedParticipant& alice_ = Join("alice", controller_index_);
+  int writer_index_ = 0;
+};
+
+TEST_F(SeparatedWriterTest, HasDisconnectedWhenAStopIsConfirmed) {
+  cluster_.SetNodePaused(writer_index_, true);
+  bool is_paused = true;
+  Timer timer(client_host_, [&] { cluster_.SetNodePaused(writer_index_, is_paused = false); });
+  timer.StartAfter(200ms);
+  RequestJson("DELETE", stream_path_);
+  EXPECT_FALSE(is_paused);
+  // The server reads the end of the connection.
+  world_.RunFor(20ms);
+  EXPECT_EQ(channel_.publisher_count, 0);
+}
+
+TEST_F(SeparatedWriterTest, HasDisconnectedWhenTheNextMeetingBegins) {
+  alice_.CloseConnection();
+  world_.RunFor(5500ms);
+  ASSERT_EQ(channel_.publisher_count, 1);
+  SetNodeSeparated(writer_index_, true);
+  const ScriptedParticipant& stranger = StartJoining("stranger", controller_index_);
+  ASSERT_TRUE(world_.RunUntil([&] { return stranger.IsInCall(); }, 20s));
+  EXPECT_EQ(channel_.publisher_count, 0);
+}
+
+}  // namespace
+}  // namespace ronde::tools
