@@ -1,38 +1,83 @@
-// Arbitrary frames for Ronde's own video decoders. Each instruction set must give the same images.
+// Streams for Ronde's own video decoders: VP8 in an IVF file, or H.264 in Annex B format with access unit
+// delimiters. Two decoders, with different instruction sets and different bytes in their uninitialized
+// memory, must give the same images. Otherwise an image depends on padding, or on another stream's samples.
+
+#include <cstring>
 
 #include "fuzz_input.h"
-#include "media/stamp/synthetic_video_stream.h"
+#include "media/h264_decoder/stream_decoder.h"
+#include "media/video_codec/decoded_picture.h"
 #include "media/video_codec/image_decoder.h"
 
 namespace ronde {
 namespace {
 
-// Gives the frame a valid tag and a small size, which a fuzzer rarely finds.
-Bytes CreateVp8Frame(ByteView chunk, uint8_t control, bool is_keyframe) {
-  Bytes frame(3);
-  const uint32_t mode_partition_size = chunk.size() * (control >> 6) / 4 + chunk.size() / 4;
-  boost::endian::store_little_u24(frame.data(),
-                                  mode_partition_size << 5 | 0x10 | (control & 6) | (is_keyframe ? 0 : 1));
-  if (is_keyframe) {
-    AppendBytes(frame, std::array<uint8_t, 7>{0x9d, 0x01, 0x2a, static_cast<uint8_t>(1 + control % 61), 0,
-                                              static_cast<uint8_t>(1 + control % 83), 0});
+// These bound the time of one input.
+constexpr int kMaxMacroblockCount = 600;
+constexpr size_t kMaxFrameCount = 40;
+
+// While it is set, each allocation of this thread is filled with it.
+thread_local std::optional<uint8_t> poison_byte;
+
+// Gives each picture a new allocation, so that no sample has a value from an earlier picture.
+class SmallH264Decoder : public ImageDecoder {
+ public:
+  explicit SmallH264Decoder(InstructionSet instruction_set)
+      : decoder_(instruction_set, [](const h264::SequenceParameters& sequence) -> Result<PaddedPicture> {
+          if (sequence.column_count * sequence.row_count > kMaxMacroblockCount)
+            return Error{ErrorCode::kResourceExhausted, "the picture exceeds kMaxMacroblockCount"};
+          ImagePool pool;
+          return AcquirePicture(pool, sequence.column_count, sequence.row_count);
+        }) {}
+
+  Result<ImagePointer> DecodeFrame(ByteView payload) override {
+    const Result<h264::StreamDecoder::Output> output = decoder_.DecodeAccessUnit(payload);
+    if (!output) return output.GetError();
+    return output->picture.storage ? CreateImage(output->picture, output->sequence.visible_area) : nullptr;
   }
-  AppendBytes(frame, chunk);
-  return frame;
+
+ private:
+  h264::StreamDecoder decoder_;
+};
+
+bool IsLargeVp8Keyframe(ByteView frame) {
+  if (frame.size() < 10 || (frame[0] & 1) != 0) return false;
+  const auto count_macroblocks = [&](size_t offset) {
+    return ((boost::endian::load_little_u16(&frame[offset]) & 0x3fff) + 15) / 16;
+  };
+  return count_macroblocks(6) * count_macroblocks(8) > kMaxMacroblockCount;
 }
 
-// The first frame is a valid keyframe, and each later one is a NAL unit.
-Bytes CreateH264Frame(ByteView chunk, uint8_t control, bool is_first) {
-  if (is_first) {
-    const VideoFormat format{static_cast<uint16_t>(16 + control % 4 * 16),
-                             static_cast<uint16_t>(16 + control / 4 % 8 * 16), 30, 1, DataRate::FromKbps(10)};
-    const Frame keyframe = SyntheticVideoStream(Codec::kH264, format, 1).GenerateFrame({}, true);
-    return {keyframe.payload.begin(), keyframe.payload.end()};
+// IVF has a header of 32 bytes, and one of 12 bytes per frame that starts with the frame's size. Each frame
+// gets its own allocation, so that the sanitizer detects a read past it.
+std::vector<Bytes> SplitVp8Frames(ByteView input) {
+  std::vector<Bytes> frames;
+  for (size_t offset = 32; offset + 12 <= input.size() && frames.size() < kMaxFrameCount;) {
+    const size_t size =
+        std::min<size_t>(boost::endian::load_little_u16(&input[offset]), input.size() - offset - 12);
+    const ByteView frame = input.subspan(offset + 12, size);
+    if (!IsLargeVp8Keyframe(frame)) frames.emplace_back(frame.begin(), frame.end());
+    offset += 12 + size;
   }
-  Bytes frame = {0, 0, 1,
-                 std::array<uint8_t, 8>{0x61, 0x61, 0x61, 0x61, 0x01, 0x65, 0x67, 0x68}[control % 8]};
-  AppendBytes(frame, chunk);
-  return frame;
+  return frames;
+}
+
+std::vector<Bytes> SplitH264Frames(ByteView input) {
+  constexpr std::string_view kDelimiter("\0\0\1\x09", 4);
+  std::vector<Bytes> frames;
+  while (!input.empty() && frames.size() < kMaxFrameCount) {
+    const ByteView frame = input.first(std::min(AsText(input).find(kDelimiter, 2), input.size()));
+    frames.emplace_back(frame.begin(), frame.end());
+    input = input.subspan(frame.size());
+  }
+  return frames;
+}
+
+Result<ImagePointer> DecodeWithPoison(ImageDecoder& decoder, ByteView frame, uint8_t value) {
+  poison_byte = value;
+  Result<ImagePointer> image = decoder.DecodeFrame(frame);
+  poison_byte.reset();
+  return image;
 }
 
 void CheckEquality(const ImageView& first, const ImageView& second) {
@@ -40,9 +85,9 @@ void CheckEquality(const ImageView& first, const ImageView& second) {
   for (const int plane : {0, 1, 2}) {
     const int shift = plane == 0 ? 0 : 1;
     for (int y = 0; y < (first.height + shift) >> shift; ++y) {
-      const uint8_t* row = first.planes[plane] + y * first.strides[plane];
-      RONDE_CHECK(std::equal(row, row + ((first.width + shift) >> shift),
-                             second.planes[plane] + y * second.strides[plane]));
+      RONDE_CHECK(std::memcmp(first.planes[plane] + y * first.strides[plane],
+                              second.planes[plane] + y * second.strides[plane],
+                              (first.width + shift) >> shift) == 0);
     }
   }
 }
@@ -50,22 +95,26 @@ void CheckEquality(const ImageView& first, const ImageView& second) {
 }  // namespace
 
 void RunFuzzInput(ByteView input) {
-  const InstructionSet instruction_set = DetectInstructionSet();
-  if (instruction_set == InstructionSet::kBaseline) return;
-  const bool is_vp8 = !input.empty() && input[0] >= 0x80;
-  const auto create_decoder = is_vp8 ? CreateVp8Decoder : CreateBaselineH264Decoder;
-  const std::array decoders = {create_decoder(InstructionSet::kAvx2), create_decoder(instruction_set)};
-  bool is_first = true;
-  for (ByteReader reader(input); !reader.GetRemaining().empty(); is_first = false) {
-    const auto control = reader.ReadInteger<uint8_t>();
-    const Bytes chunk = ReadChunk(reader);
-    const Bytes frame = is_vp8 ? CreateVp8Frame(chunk, control, is_first || (control & 0x39) == 0)
-                               : CreateH264Frame(chunk, control, is_first);
-    const Result<ImagePointer> first = decoders[0]->DecodeFrame(frame);
-    const Result<ImagePointer> second = decoders[1]->DecodeFrame(frame);
+  if (DetectInstructionSet() == InstructionSet::kBaseline) return;
+  const bool is_vp8 = AsText(input).starts_with("DKIF");
+  const auto create_decoder = [is_vp8](InstructionSet instruction_set) -> std::unique_ptr<ImageDecoder> {
+    return is_vp8 ? CreateVp8Decoder(instruction_set) : std::make_unique<SmallH264Decoder>(instruction_set);
+  };
+  const std::array decoders = {create_decoder(InstructionSet::kAvx2), create_decoder(DetectInstructionSet())};
+  for (const Bytes& frame : is_vp8 ? SplitVp8Frames(input) : SplitH264Frames(input)) {
+    const Result<ImagePointer> first = DecodeWithPoison(*decoders[0], frame, 0x35);
+    const Result<ImagePointer> second = DecodeWithPoison(*decoders[1], frame, 0xca);
     RONDE_CHECK(!first == !second);
-    if (first && *first) CheckEquality((*first)->GetView(), (*second)->GetView());
+    if (!first) continue;
+    RONDE_CHECK(!*first == !*second);
+    if (*first) CheckEquality((*first)->GetView(), (*second)->GetView());
   }
 }
 
 }  // namespace ronde
+
+// AddressSanitizer calls it after each allocation.
+// NOLINTNEXTLINE(bugprone-reserved-identifier,readability-identifier-naming)
+extern "C" void __sanitizer_malloc_hook(const volatile void* address, size_t size) {
+  if (ronde::poison_byte) std::memset(const_cast<void*>(address), *ronde::poison_byte, size);
+}
