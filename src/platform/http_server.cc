@@ -15,6 +15,7 @@
 #include "platform/connection_counter.h"
 #include "platform/http_semantics.h"
 #include "platform/network_thread.h"
+#include "platform/response_budget.h"
 #include "platform/web_socket_connection.h"
 
 namespace ronde {
@@ -33,6 +34,10 @@ constexpr TimeDelta kAcceptRetryDelay = 100ms;
 constexpr TimeDelta kRefusalLogInterval = 10s;
 constexpr size_t kBodyBytesPerToken = 4096;
 constexpr size_t kInitialReadSize = 512;
+// A response of up to this size fits into a socket's send buffer, and is not counted by the ResponseBudget.
+constexpr size_t kMaxUncountedResponseSize = 16 << 10;
+// The kernel otherwise keeps megabytes for each client that does not read.
+constexpr int kMaxUnsentKernelBytes = 128 << 10;
 constexpr std::string_view kContinueResponse = "HTTP/1.1 100 Continue\r\n\r\n";
 
 // Calls the service on the loop's thread while the server exists.
@@ -41,14 +46,27 @@ using ServiceInvoker = std::function<void(const std::function<void(HttpService&)
 // Takes tokens from the bucket of the connection's client, on the network thread.
 using TokenSource = std::function<Status(int token_count)>;
 
+// Keeps the header that lets a page of another origin read the status.
+HttpResponse CreateBudgetRefusal(const HttpResponseMessage& message) {
+  HttpResponse refusal = CreateRefusal(
+      429, fmt::format("the node's unread responses exceed {} MiB, and this address has the largest share",
+                       ResponseBudget::kMaxTotalSize >> 20));
+  if (const auto origin = message[http::field::access_control_allow_origin]; !origin.empty())
+    refusal.headers.emplace_back("Access-Control-Allow-Origin", origin);
+  return refusal;
+}
+
 // One HTTP connection, on the network thread. A pending operation or a responder keeps it alive, so
 // dropping the responder closes the connection.
 class Session : public std::enable_shared_from_this<Session> {
  public:
-  Session(EventLoop& loop, ServiceInvoker invoke_service, TokenSource take_tokens, NetworkStream stream)
+  Session(EventLoop& loop, ServiceInvoker invoke_service, TokenSource take_tokens,
+          std::shared_ptr<ResponseBudget> response_budget, std::string client_key, NetworkStream stream)
       : loop_(loop),
         invoke_service_(std::move(invoke_service)),
         take_tokens_(std::move(take_tokens)),
+        response_budget_(std::move(response_budget)),
+        client_key_(std::move(client_key)),
         stream_(std::move(stream)) {}
 
   void AcceptTls(asio::ssl::context& context) {
@@ -182,15 +200,33 @@ class Session : public std::enable_shared_from_this<Session> {
     const auto message = std::make_shared<HttpResponseMessage>(
         CreateResponseMessage(request, std::move(response), keep_alive,
                               std::chrono::floor<TimeDelta>(std::chrono::system_clock::now())));
+    std::optional<ResponseBudget::ResponseId> response_id;
+    if (const size_t size = message->body().capacity(); size > kMaxUncountedResponseSize) {
+      response_id = response_budget_->AddResponse(client_key_, size, ReadMonotonicClock(),
+                                                  [this] { ResetConnection(); });
+      // Another method may have had an effect, which a refusal would deny.
+      if (!response_id && request.method() != http::verb::get) return ResetConnection();
+      if (!response_id) return WriteResponse(request, CreateBudgetRefusal(*message), keep_alive);
+      setsockopt(stream_.next_layer().socket().native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT,
+                 &kMaxUnsentKernelBytes, sizeof(kMaxUnsentKernelBytes));
+    }
     stream_.next_layer().expires_after(kTransferTimeout);
     http::async_write(stream_, *message,
-                      [self = shared_from_this(), message](beast::error_code error, size_t) {
+                      [self = shared_from_this(), message, response_id](beast::error_code error, size_t) {
+                        if (response_id) self->response_budget_->RemoveResponse(*response_id);
                         if (error) return;
                         if (message->keep_alive()) return self->ReadRequest();
                         self->stream_.next_layer().socket().shutdown(tcp::socket::shutdown_send, error);
                         self->stream_.next_layer().expires_after(kDiscardTimeout);
                         self->DiscardInput();
                       });
+  }
+
+  // Discards the unsent output, also the kernel's.
+  void ResetConnection() {
+    beast::error_code error;
+    stream_.next_layer().socket().set_option(asio::socket_base::linger(true, 0), error);
+    stream_.next_layer().close();
   }
 
   // Closing with unread input would reset the connection and could lose the response (RFC 9112, section 9.6).
@@ -205,6 +241,8 @@ class Session : public std::enable_shared_from_this<Session> {
   EventLoop& loop_;
   const ServiceInvoker invoke_service_;
   const TokenSource take_tokens_;
+  const std::shared_ptr<ResponseBudget> response_budget_;
+  const std::string client_key_;
   int taken_token_count_ = 0;  // For the current request.
   NetworkStream stream_;
   // It also bounds the size line and the trailer of a chunked body.
@@ -257,8 +295,8 @@ class HttpServer::Listener : public std::enable_shared_from_this<Listener> {
   void StartSession(const SocketAddress& client, NetworkStream stream) {
     TokenSource take_tokens = [](int) -> Status { return kOk; };
     Status status = kOk;
+    const std::string key = GetClientKey(client);
     if (!limits_.is_loopback_exempt || !client.IsLoopback()) {
-      const std::string key = GetClientKey(client);
       take_tokens = std::bind_front(&Listener::TakeTokens, shared_from_this(), key);
       const std::shared_ptr<const void> permit = connection_counter_.AcquirePermit(key);
       stream.AttachObject(permit);
@@ -266,8 +304,8 @@ class HttpServer::Listener : public std::enable_shared_from_this<Listener> {
                       : ReportRefusal(fmt::format("address={} has {} open connections, which is the limit",
                                                   key, limits_.max_connection_count));
     }
-    const auto session =
-        std::make_shared<Session>(loop_, invoke_service_, std::move(take_tokens), std::move(stream));
+    const auto session = std::make_shared<Session>(loop_, invoke_service_, std::move(take_tokens),
+                                                   response_budget_, key, std::move(stream));
     if (!tls_context_)
       return status ? session->ReadRequest() : session->RefuseRequest(429, status.GetError().message);
     // A refusal over TLS would cost the handshake that the limit is meant to save.
@@ -292,6 +330,7 @@ class HttpServer::Listener : public std::enable_shared_from_this<Listener> {
   const HttpClientLimits limits_;
   RateLimiter rate_limiter_;
   ConnectionCounter connection_counter_;
+  const std::shared_ptr<ResponseBudget> response_budget_ = std::make_shared<ResponseBudget>();
   Timestamp next_log_time_;
   std::optional<TlsContext> tls_context_;
   const ServiceInvoker invoke_service_;

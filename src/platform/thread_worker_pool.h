@@ -25,6 +25,7 @@ class ThreadWorkerPool final : public WorkerPool {
   std::atomic<bool> is_stopping_ = false;
   CallbackGuard guard_;
   ThreadPool threads_;
+  ThreadPool background_threads_;
 };
 
 }  // namespace ronde

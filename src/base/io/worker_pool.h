@@ -11,6 +11,8 @@ struct WorkItem {
   std::function<void()> work;
   // Runs on the scheduler's thread afterwards.
   std::function<void()> on_complete;
+  // It has no real-time deadline. It delays no other item, and GetCpuTime omits it.
+  bool is_background = false;
 };
 
 // Threads for CPU-bound work, at a lower priority than the media thread. Items may complete in any order.

@@ -8,6 +8,7 @@
 #include "gateway/api/integer_parameter.h"
 #include "gateway/api/json_conversion.h"
 #include "gateway/api/playback_link.h"
+#include "gateway/api/playback_queue.h"
 #include "gateway/api/recording_requests.h"
 #include "gateway/api/track_routes.h"
 #include "media/model/recording_sink.h"
@@ -144,45 +145,56 @@ Result<std::vector<PlaylistEntry>> ParseParts(const Parameters& path_parameters)
                fmt::format("the parts' total tick_count={} is too high", tick_count.count())};
 }
 
-void RespondWithMp4(WorkerPool& worker_pool, std::function<Result<Bytes>()> create_file,
-                    HttpResponder responder) {
+Task<HttpResponse> CreateMp4Response(WorkerPool& worker_pool, std::function<Result<Bytes>()> create_file) {
   const auto response = std::make_shared<HttpResponse>();
-  worker_pool.SubmitWork(
-      {.work =
-           [response, create_file = std::move(create_file)] {
-             const Result<Bytes> file = create_file();
-             *response = file ? HttpResponse{200, "video/mp4", std::string(AsText(*file))}
-                              : MakeErrorResponse(file.GetError());
-           },
-       .on_complete = [response, responder = std::move(responder)] { responder(std::move(*response)); }});
+  Channel<bool> completions;
+  worker_pool.SubmitWork({.work =
+                              [response, create_file = std::move(create_file)] {
+                                const Result<Bytes> file = create_file();
+                                *response = file ? HttpResponse{200, "video/mp4", std::string(AsText(*file))}
+                                                 : MakeErrorResponse(file.GetError());
+                              },
+                          .on_complete = std::bind_front(completions.CreateCallback(), true),
+                          .is_background = true});
+  co_await completions.Receive();
+  co_return std::move(*response);
 }
 
-Task<Result<Playlist>> ReadPlaylist(RecordingService& service, Scheduler& scheduler, PlaylistKind kind,
-                                    ApiRequest request) {
+Task<HttpResponse> ReadPlaylist(RecordingService& service, RecordingId recording_id, PlaylistKind kind,
+                                UnreachableSegments unreachable) {
+  Channel<Result<RecordingTimeline>> reads;
+  service.GetTimelineEntries(recording_id, unreachable, reads.CreateCallback());
+  const Result<RecordingTimeline> timeline = co_await reads.Receive();
+  if (!timeline) co_return MakeErrorResponse(timeline.GetError());
+  co_return HttpResponse{200, "application/vnd.apple.mpegurl",
+                         FormatPlaylist(CreatePlaylist(*timeline, kind))};
+}
+
+bool IsPlayable(std::string_view playlist) {
+  size_t offset = 0;
+  for (size_t count = 0; count < kMinLiveFileCount && offset != std::string_view::npos; ++count)
+    offset = playlist.find("#EXTINF:", offset + 1);
+  return offset != std::string_view::npos || playlist.ends_with("#EXT-X-ENDLIST\n");
+}
+
+// A link's request waits outside the queue, where it delays no other request.
+Task<HttpResponse> WaitForPlaylist(PlaybackContext context, PlaybackQueue& queue, PlaylistKind kind,
+                                   ApiRequest request) {
   const Result<UnreachableSegments> unreachable = ParseTimelineRequest(request);
-  if (!unreachable) co_return unreachable.GetError();
+  if (!unreachable) co_return MakeErrorResponse(unreachable.GetError());
   const bool is_link = request.path_parameters.contains("token");
-  const Timestamp deadline = scheduler.GetNow() + (is_link ? kLivePlaylistTimeout : 0s);
+  const Timestamp deadline = context.scheduler.GetNow() + (is_link ? kLivePlaylistTimeout : 0s);
   while (true) {
-    Channel<Result<RecordingTimeline>> reads;
-    service.GetTimelineEntries(request.path_parameters.at("id"), *unreachable, reads.CreateCallback());
-    const Result<RecordingTimeline> timeline = co_await reads.Receive();
-    if (!timeline) co_return timeline.GetError();
-    Playlist playlist = CreatePlaylist(*timeline, kind);
-    if (playlist.has_ended || CountMediaFiles(playlist) >= kMinLiveFileCount ||
-        scheduler.GetNow() >= deadline)
-      co_return playlist;
-    co_await SleepFor(scheduler, kLivePlaylistPollInterval);
+    Channel<HttpResponse> responses;
+    queue.AddRequest(kind == PlaylistKind::kLive ? "live" : "snapshot", request, /*weight=*/1,
+                     std::bind_front(ReadPlaylist, std::ref(context.service),
+                                     request.path_parameters.at("id"), kind, *unreachable),
+                     responses.CreateCallback());
+    HttpResponse response = co_await responses.Receive();
+    if (response.status != 200 || IsPlayable(response.body) || context.scheduler.GetNow() >= deadline)
+      co_return response;
+    co_await SleepFor(context.scheduler, kLivePlaylistPollInterval);
   }
-}
-
-void SendPlaylist(const PlaybackContext& context, const std::shared_ptr<TaskSet>& tasks, PlaylistKind kind,
-                  const ApiRequest& request, HttpResponder responder) {
-  tasks->AddTask(ReadPlaylist(context.service, context.scheduler, kind, request),
-                 [responder = std::move(responder)](const Result<Playlist>& playlist) {
-                   if (!playlist) return responder(MakeErrorResponse(playlist.GetError()));
-                   responder({200, "application/vnd.apple.mpegurl", FormatPlaylist(*playlist)});
-                 });
 }
 
 struct MediaFileSources {
@@ -255,18 +267,26 @@ Task<Result<MediaFileSources>> ReadSegments(RecordingService& service, Recording
   co_return MediaFileSources{std::move(parts), std::move(segments), std::move(speech)};
 }
 
-void SendMediaFile(const PlaybackContext& context, const std::shared_ptr<TaskSet>& tasks,
+Task<HttpResponse> ReadMediaFile(PlaybackContext context, RecordingId recording_id,
+                                 std::vector<PlaylistEntry> parts, bool is_strict) {
+  Result<MediaFileSources> sources = co_await ReadSegments(context.service, recording_id, parts, is_strict);
+  if (!sources) co_return MakeErrorResponse(sources.GetError());
+  const Task<HttpResponse> response =
+      CreateMp4Response(context.worker_pool, std::bind_front(CreateMediaFile, std::move(*sources)));
+  co_return co_await response;
+}
+
+void SendMediaFile(const PlaybackContext& context, const std::shared_ptr<PlaybackQueue>& queue,
                    const ApiRequest& request, HttpResponder responder) {
   const Result<std::vector<PlaylistEntry>> parts = ParseParts(request.path_parameters);
   if (!parts) return responder(MakeErrorResponse(parts.GetError()));
-  tasks->AddTask(ReadSegments(context.service, request.path_parameters.at("id"), *parts,
-                              request.query_parameters.contains("strict")),
-                 [&worker_pool = context.worker_pool,
-                  responder = std::move(responder)](Result<MediaFileSources> sources) {
-                   if (!sources) return responder(MakeErrorResponse(sources.GetError()));
-                   RespondWithMp4(worker_pool, std::bind_front(CreateMediaFile, std::move(*sources)),
-                                  responder);
-                 });
+  int weight = 0;
+  for (const PlaylistEntry& part : *parts)
+    weight += 1 + static_cast<int>(part.duration / kMaxGapEntryDuration);
+  queue->AddRequest("media", request, weight,
+                    std::bind_front(ReadMediaFile, context, request.path_parameters.at("id"), *parts,
+                                    request.query_parameters.contains("strict")),
+                    std::move(responder));
 }
 
 Result<TimeDelta> ParseLinkLifetime(const ApiRequest& request) {
@@ -317,23 +337,31 @@ void HandleLinkRequest(const PlaybackContext& context, const HttpRouter::Handler
 
 void AddPlaybackRoutes(HttpRouter& router, const PlaybackContext& context) {
   const auto tasks = std::make_shared<TaskSet>(context.scheduler);
+  const auto queue = std::make_shared<PlaybackQueue>(context.scheduler);
   WorkerPool& worker_pool = context.worker_pool;
   router.AddRoute("POST", "/v1/recordings/{id}/links", std::bind_front(CreateLink, context));
-  AddTrackRoutes(router, context);
+  AddTrackRoutes(router, context.service, queue);
   const auto add_route = [&](std::string_view path, const HttpRouter::Handler& handler) {
     router.AddRoute("GET", fmt::format("/v1/recordings/{{id}}/hls/{}", path), handler);
     router.AddRoute("GET", fmt::format("/v1/playback/{{id}}/{{token}}/{}", path),
                     std::bind_front(HandleLinkRequest, context, handler), HttpRouter::Access::kPublic);
   };
-  add_route("live.m3u8", std::bind_front(SendPlaylist, context, tasks, PlaylistKind::kLive));
-  add_route("snapshot.m3u8", std::bind_front(SendPlaylist, context, tasks, PlaylistKind::kSnapshot));
-  add_route("init.mp4", [&worker_pool](const ApiRequest&, HttpResponder responder) {
-    RespondWithMp4(worker_pool, CreateInitializationSegment, std::move(responder));
+  for (const PlaylistKind kind : {PlaylistKind::kLive, PlaylistKind::kSnapshot}) {
+    add_route(kind == PlaylistKind::kLive ? "live.m3u8" : "snapshot.m3u8",
+              [context, tasks, queue, kind](const ApiRequest& request, HttpResponder responder) {
+                tasks->AddTask(WaitForPlaylist(context, *queue, kind, request), std::move(responder));
+              });
+  }
+  add_route("init.mp4", [&worker_pool, queue](const ApiRequest& request, HttpResponder responder) {
+    queue->AddRequest(
+        "init", request, /*weight=*/1,
+        [&worker_pool] { return CreateMp4Response(worker_pool, CreateInitializationSegment); },
+        std::move(responder));
   });
   for (const char* path : {"segments/{index}/{start_us}/{begin_tick}/{tick_count}/media.m4s",
                            "gaps/{duration_us}/{start_us}/{begin_tick}/{tick_count}/media.m4s",
                            "segments/{parts}/media.m4s", "gaps/{parts}/media.m4s"})
-    add_route(path, std::bind_front(SendMediaFile, context, tasks));
+    add_route(path, std::bind_front(SendMediaFile, context, queue));
 }
 
 }  // namespace ronde

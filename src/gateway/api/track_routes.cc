@@ -94,22 +94,26 @@ Task<Result<HttpResponse>> CreateTrackFile(RecordingService& service, ApiRequest
   co_return HttpResponse{200, "audio/ogg", writer.FinishFile()};
 }
 
+Task<HttpResponse> ConvertToResponse(Task<Result<HttpResponse>> task) {
+  Result<HttpResponse> response = co_await task;
+  if (!response) co_return MakeErrorResponse(response.GetError());
+  co_return *std::move(response);
+}
+
 }  // namespace
 
-void AddTrackRoutes(HttpRouter& router, const PlaybackContext& context) {
-  const auto tasks = std::make_shared<TaskSet>(context.scheduler);
-  const auto add_route = [&](std::string_view path, auto create_response) {
-    router.AddRoute("GET", path,
-                    [tasks, create_response, &service = context.service](const ApiRequest& request,
-                                                                         HttpResponder responder) {
-                      tasks->AddTask(create_response(service, request), [responder = std::move(responder)](
-                                                                            Result<HttpResponse> response) {
-                        responder(response ? *std::move(response) : MakeErrorResponse(response.GetError()));
-                      });
-                    });
+void AddTrackRoutes(HttpRouter& router, RecordingService& service,
+                    const std::shared_ptr<PlaybackQueue>& queue) {
+  const auto add_route = [&](std::string_view path, int weight, auto create_response) {
+    router.AddRoute("GET", path, [=, &service](const ApiRequest& request, HttpResponder responder) {
+      queue->AddRequest(
+          path, request, weight,
+          [=, &service] { return ConvertToResponse(create_response(service, request)); },
+          std::move(responder));
+    });
   };
-  add_route("/v1/recordings/{id}/tracks", ListTracks);
-  add_route("/v1/recordings/{id}/tracks/{identity}", CreateTrackFile);
+  add_route("/v1/recordings/{id}/tracks", /*weight=*/1, ListTracks);
+  add_route("/v1/recordings/{id}/tracks/{identity}", PlaybackQueue::kMaxReadWeight, CreateTrackFile);
 }
 
 }  // namespace ronde

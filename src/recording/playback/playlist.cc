@@ -212,10 +212,6 @@ Playlist CreatePlaylist(const RecordingTimeline& timeline, PlaylistKind kind) {
   return playlist;
 }
 
-size_t CountMediaFiles(const Playlist& playlist) {
-  return std::ranges::count(playlist.entries, false, &PlaylistEntry::is_joined);
-}
-
 std::string FormatPlaylist(const Playlist& playlist) {
   TimeDelta max_duration = kMaxGapEntryDuration;
   std::string files;

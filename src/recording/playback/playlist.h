@@ -71,7 +71,6 @@ enum class PlaylistKind : uint8_t {
 };
 
 Playlist CreatePlaylist(const RecordingTimeline& timeline, PlaylistKind kind);
-size_t CountMediaFiles(const Playlist& playlist);
 // Returns an HLS media playlist (RFC 8216) with relative URIs.
 std::string FormatPlaylist(const Playlist& playlist);
 // Returns the URIs in the result of `FormatPlaylist`, that of the initialization segment first.
