@@ -31,6 +31,7 @@ bool RecordingEdit::ApplyTo(RecordingRecord& record) const {
     case Type::kUnbind:
       record.meeting_time.reset();
       record.video_start_time.reset();
+      ++record.unbind_count;
       break;
     case Type::kStartMedia:
       record.video_start_time = std::max(time, record.start_time);

@@ -195,6 +195,8 @@ struct RecordingRecord {
   std::optional<RecordingId> continued_id;
   // The stop moves them here from the call's state. The recording is not stopped until none is left.
   SpeechEdges pending_edges;
+  // How often a cancelled join has cleared `meeting_time` and `video_start_time`.
+  uint32_t unbind_count = 0;
   Bytes unknown_fields;
 
   LedgerId GetLedgerId(const RecordingId& recording_id, uint32_t number) const {
@@ -240,7 +242,7 @@ struct RecordingRecord {
   RONDE_SERIALIZE(start_time, stop_time, deletion_time, ledgers, storage_nodes, video_start_time, stop_reason,
                   cluster_generation, pending_start_time, meeting_time, pending_stop, save_fault, trim_count,
                   lost_segment_count, has_failed_repair, upload, meeting_change_count, request_time,
-                  continued_id, pending_edges)
+                  continued_id, pending_edges, unbind_count)
 };
 
 // Returns the sorted IDs of `replicas`.

@@ -43,6 +43,13 @@ bool MergeLedger(const Ledger& copy, Ledger& ledger) {
 
 // These times decide whether the timeline begins with a gap.
 bool MergeStartTimes(const RecordingRecord& copy, RecordingRecord& record) {
+  if (copy.unbind_count < record.unbind_count) return false;
+  if (copy.unbind_count > record.unbind_count) {
+    record.unbind_count = copy.unbind_count;
+    record.meeting_time = copy.meeting_time;
+    record.video_start_time = copy.video_start_time;
+    return true;
+  }
   if (copy.video_start_time && *copy.video_start_time < record.video_start_time.value_or(WallTime::max())) {
     record.video_start_time = copy.video_start_time;
     return true;

@@ -21,6 +21,17 @@ TEST(RecordMergeTest, LedgerThatWasDerivedFromFilesDoesNotCloseOpenOne) {
   EXPECT_EQ(record.ledgers[0].state, LedgerState::kOpen);
 }
 
+TEST(RecordMergeTest, StartTimesOfACancelledJoinStayCleared) {
+  const RecordingRecord cancelled{.video_start_time = WallTime(1s), .meeting_time = WallTime(1s)};
+  const RecordingRecord current{
+      .video_start_time = WallTime(60s), .meeting_time = WallTime(60s), .unbind_count = 1};
+  RecordingRecord record = current;
+  EXPECT_FALSE(MergeRecord(cancelled, record));
+  record = cancelled;
+  EXPECT_TRUE(MergeRecord(current, record));
+  EXPECT_EQ(record.video_start_time, WallTime(60s));
+}
+
 TEST(RecordMergeTest, DropsOnlyReplicasOfUploadedSegments) {
   const Ledger ledger{.state = LedgerState::kFinished, .fragments = {{0, 3, {NodeId{1}}}}};
   RecordingRecord record{.ledgers = {ledger},

@@ -58,9 +58,11 @@ Task<Result<std::vector<StoredSegments>>> FindLocalEnds(RecordingContext& contex
   std::vector<StoredSegments> ends;
   for (const LedgerId& ledger_id : files.ledger_ids) {
     const Ledger* ledger = record.FindLedger(ledger_id);
-    // A writer of this generation has registered with this store, which has therefore lost nothing of it.
-    if (record.deletion_time || (ledger != nullptr && ledger->writer != NodeIdentity() &&
-                                 GetGeneration(ledger->writer.incarnation) == context.GetClusterGeneration()))
+    // A writer of this generation has registered with this store, which has therefore lost nothing of it. But
+    // a recovery may have asked this node while it ran with another disk.
+    if (record.deletion_time ||
+        (ledger != nullptr && ledger->writer != NodeIdentity() && ledger->state != LedgerState::kRecovered &&
+         GetGeneration(ledger->writer.incarnation) == context.GetClusterGeneration()))
       continue;
     const Result<uint32_t> end_index = co_await files.ledger_files.FindEndIndex(ledger_id, 0);
     if (!end_index) co_return end_index.GetError();

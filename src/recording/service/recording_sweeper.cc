@@ -95,8 +95,7 @@ Task<Status> SweepRange(RecordingContext& context, UploadScheduler* uploads, Cat
   }
   Result<std::vector<ClockStep>> steps = std::vector<ClockStep>();
   const std::vector<ClockStep> observed_steps = ListClockSteps(context.scheduler);
-  if (retention || !observed_steps.empty())
-    steps = co_await SynchronizeClockSteps(context.catalog, context.scheduler);
+  if (retention || !observed_steps.empty()) steps = co_await SynchronizeClockSteps(context);
   if (!steps) co_return steps.GetError();
   const WallTime now = context.scheduler.GetWallTime();
   if (ListClockSteps(context.scheduler) != observed_steps) co_return kOk;
@@ -143,6 +142,11 @@ Task<Status> SweepRecordings(RecordingContext& context, UnreadableRecordings& un
                              UploadScheduler* uploads, std::optional<TimeDelta> retention) {
   const std::string prefix(kRecordingPrefix);
   std::string cursor = prefix;
+  const Registration steps_handler = context.messenger.RegisterRequestHandler<ClockStepsRequest>(
+      [&context](const MessageSender&, const ClockStepsRequest&, const auto& responder) {
+        responder(ListClockSteps(context.scheduler));
+      });
+  bool has_earlier_steps = false;
   while (true) {
     co_await SleepFor(context.scheduler, cursor == prefix ? kPassInterval : kRangeInterval);
     const std::vector<NodeRecord>& nodes = context.membership.GetSchedulableNodes();
@@ -159,7 +163,9 @@ Task<Status> SweepRecordings(RecordingContext& context, UnreadableRecordings& un
       for (const StoredRecording& stored : range->recordings) unreadable.HandleRecord(stored);
       if (range->is_last) unreadable.FinishPass();
     }
-    if (range) status = co_await SweepRange(context, uploads, std::move(*range), retention);
+    if (retention && !has_earlier_steps) has_earlier_steps = (co_await CollectClockSteps(context)).IsOk();
+    const std::optional<TimeDelta> current_retention = has_earlier_steps ? retention : std::nullopt;
+    if (range) status = co_await SweepRange(context, uploads, std::move(*range), current_retention);
     if (status) continue;
     // The next pass retries.
     context.counters.Increment("recording_sweep_failures");

@@ -17,6 +17,7 @@ using StepsFormat = RecordFormat<StoredSteps, 1>;
 
 constexpr std::string_view kStepsKey = "recording-clock-steps";
 constexpr size_t kMaxStepCount = 256;
+constexpr TimeDelta kRequestTimeout = 2s;
 
 // Two nodes observe a step at slightly different times.
 bool IsSameStep(const ClockStep& first, const ClockStep& second) {
@@ -24,10 +25,10 @@ bool IsSameStep(const ClockStep& first, const ClockStep& second) {
          std::chrono::abs(first.next_time - second.next_time) < ClockStep::kMinSize;
 }
 
-}  // namespace
-
-Task<Result<std::vector<ClockStep>>> SynchronizeClockSteps(RecordingCatalog& catalog,
-                                                           const Scheduler& scheduler) {
+Task<Result<std::vector<ClockStep>>> StoreClockSteps(RecordingContext& context,
+                                                     std::vector<ClockStep> observed_steps) {
+  RecordingCatalog& catalog = context.catalog;
+  const Scheduler& scheduler = context.scheduler;
   const std::string key(kStepsKey);
   MetadataTransaction transaction;
   transaction.reads = {{key}};
@@ -38,7 +39,7 @@ Task<Result<std::vector<ClockStep>>> SynchronizeClockSteps(RecordingCatalog& cat
       entries.empty() ? StoredSteps() : StepsFormat::Decode(entries[0].value, key);
   if (!stored) co_return stored.GetError();
   std::vector<ClockStep> steps = stored->steps;
-  for (const ClockStep& step : ListClockSteps(scheduler)) {
+  for (const ClockStep& step : observed_steps) {
     if (std::ranges::none_of(stored->steps, std::bind_front(IsSameStep, step))) steps.push_back(step);
   }
   // The clock was set back while no node ran.
@@ -54,6 +55,29 @@ Task<Result<std::vector<ClockStep>>> SynchronizeClockSteps(RecordingCatalog& cat
   if (!response->conditions_held)
     co_return Error{ErrorCode::kUnavailable, "another node has changed the steps of the cluster clock"};
   co_return steps;
+}
+
+}  // namespace
+
+Task<Result<std::vector<ClockStep>>> SynchronizeClockSteps(RecordingContext& context) {
+  return StoreClockSteps(context, ListClockSteps(context.scheduler));
+}
+
+Task<Status> CollectClockSteps(RecordingContext& context) {
+  const ClockStepsRequest request;
+  std::vector<Task<Result<std::vector<ClockStep>>>> calls;
+  for (const NodeRecord& node : context.membership.GetLiveNodes())
+    calls.push_back(context.CallNode(node.identity.id, request, kRequestTimeout));
+  // Each node has the steps since its start, so the longest list contains the others.
+  std::vector<ClockStep> longest_steps;
+  for (const Task<Result<std::vector<ClockStep>>>& call : calls) {
+    const Result<std::vector<ClockStep>> steps = co_await call;
+    if (!steps) co_return steps.GetError();
+    if (steps->size() > longest_steps.size()) longest_steps = *steps;
+  }
+  if (longest_steps.empty()) co_return kOk;
+  const Result<std::vector<ClockStep>> steps = co_await StoreClockSteps(context, longest_steps);
+  co_return steps ? Status(kOk) : steps.GetError();
 }
 
 TimeDelta MeasureAge(WallTime time, WallTime now, std::span<const ClockStep> steps) {

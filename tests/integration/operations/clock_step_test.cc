@@ -179,6 +179,16 @@ TEST_F(RetentionClockTest, IgnoresAForwardStepAlsoAfterARestart) {
   ExpectDeletionAfterRetention();
 }
 
+TEST_F(RetentionClockTest, IgnoresAStepThatTheSweepingNodeHasNotStoredBeforeItsRestart) {
+  CreateRecording();
+  world_.GetMetadataService().SetAvailable(false);
+  StepControlHostClocks(1000h, 3);
+  cluster_.KillNode(0);
+  world_.GetMetadataService().SetAvailable(true);
+  ASSERT_TRUE(cluster_.RestartNode(0, EventDisk::kKept));
+  ExpectDeletionAfterRetention();
+}
+
 TEST_F(RetentionClockTest, IgnoresAStepAndItsCorrection) {
   CreateRecording();
   StepControlHostClocks(1000h);
