@@ -132,6 +132,18 @@ test("a request with an unknown outcome is repeated unchanged, and an incomplete
   await assert.rejects(api.removeParticipant("a", ".."), { code: "invalid_argument" });
 });
 
+test("a stop outlasts the node's wait for the last segments", async (context) => {
+  const NODE_WAIT_MS = 10_500;
+  let requestCount = 0;
+  const url = await startServer(context, (_, response) => {
+    ++requestCount;
+    response.setHeader("Content-Type", "application/json");
+    setTimeout(() => response.end('{"state": "stopping"}'), NODE_WAIT_MS);
+  });
+  const recording = await new RondeApi({ urls: url, apiKey: "key" }).stopRecording("call-1");
+  assert.deepEqual([recording.state, requestCount], ["stopping", 1]);
+});
+
 test("a forged or old webhook and a misspelled grant are rejected", async () => {
   const body = '{"events": []}';
   const sign = (time) =>

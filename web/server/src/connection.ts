@@ -14,6 +14,8 @@ export type Query = Record<string, string | number | boolean | undefined>;
 
 // Outlasts a node's own waits, such as for a failover during a removal.
 const ATTEMPT_TIMEOUT_MS = 10_000;
+// A stop and an end also wait up to 10 s for the recording's last segments.
+const STOP_ATTEMPT_TIMEOUT_MS = 20_000;
 const RETRY_DELAY_MS = 200;
 
 /** Sends idempotent requests, and repeats each on the next node until its outcome is known. */
@@ -67,6 +69,8 @@ export class Connection {
     body: object | undefined,
     deadlineMs: number,
   ): Promise<{ result: unknown } | { error: RondeError; retryAfterMs?: number }> {
+    const timeoutMs =
+      method === "POST" && /\/(stop|end)$/.test(url.pathname) ? STOP_ATTEMPT_TIMEOUT_MS : ATTEMPT_TIMEOUT_MS;
     const request = new Request(url, {
       method,
       headers: {
@@ -75,7 +79,7 @@ export class Connection {
       },
       body: body && JSON.stringify(body),
       signal: AbortSignal.timeout(
-        Math.ceil(Math.min(ATTEMPT_TIMEOUT_MS, Math.max(1, deadlineMs - performance.now()))),
+        Math.ceil(Math.min(timeoutMs, Math.max(1, deadlineMs - performance.now()))),
       ),
     });
     let response: Response, text: string;
