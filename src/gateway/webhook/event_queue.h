@@ -19,6 +19,7 @@ struct OutboxPage {
   // When it was first found to have an entry that no queue needs.
   std::optional<Timestamp> obsolescence_time;
   bool is_removed = false;
+  Timestamp read_time;  // The earliest time of the next attempt to read it.
 };
 
 // One call's outbox entries that the receiver has not acknowledged, in the order of their keys. An entry

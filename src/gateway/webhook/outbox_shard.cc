@@ -29,6 +29,11 @@ constexpr size_t kMaxRetainedCallCount = 10'000;
 // From this size on, a shard's entries move to a page: etcd holds at most 32 MB of all shards. A lower value
 // makes more pages, which have two keys each.
 constexpr size_t kMaxUnpagedSize = 128 << 10;
+// While no page can be written, a node limits the calls of a shard's largest backlogs once its shards average
+// this size. That is 512 MiB of all shards, a quarter of etcd's default quota.
+constexpr size_t kMaxMeanUnpagedSize = 2 << 20;
+// Outlasts the failover of a page's disk, and an election of etcd.
+constexpr TimeDelta kPageFailureTimeout = 10s;
 constexpr size_t kMaxPageSize = 512 << 10;
 // Until a page is rewritten, a successor repeats its acknowledged events.
 constexpr TimeDelta kRewriteDelay = 30s;
@@ -37,6 +42,7 @@ constexpr size_t kMaxChangeCount = 30;
 
 constexpr TimeDelta kMaintenanceInterval = 1s;
 constexpr TimeDelta kWatchPollInterval = 20ms;
+constexpr TimeDelta kPagePollInterval = 100ms;
 constexpr TimeDelta kWatchTimeout = 10s;
 // An empty queue recognises the copies of acknowledged entries for this long.
 constexpr TimeDelta kQueueRetention = 1min;
@@ -77,6 +83,12 @@ uint64_t OutboxShard::CountEvents() const {
   for (const auto& [call_id, call] : calls_) event_count += call.queue.GetEventCount();
   for (const auto& [page_id, page] : pages_) event_count += page->entry_count == 0 ? page->event_count : 0;
   return event_count;
+}
+
+size_t OutboxShard::GetUnpagedSize() const {
+  size_t size = 0;
+  for (const auto& [call_id, call] : calls_) size += call.queue.GetUnpagedSize();
+  return size;
 }
 
 void OutboxShard::AddEventCounts(EventCounts& counts) const {
@@ -147,7 +159,7 @@ void OutboxShard::RequestSend(const CallId& call_id) {
 
 void OutboxShard::SendBatch(const CallId& call_id) {
   Call& call = calls_.at(call_id);
-  if (loading_tenants_.contains(GetTenant(call_id)) || call.queue.GetEntries().empty()) {
+  if (IsLoading(call_id) || call.queue.GetEntries().empty()) {
     call.is_sending = false;
     return;
   }
@@ -183,34 +195,58 @@ void OutboxShard::StartLoading(const OutboxPage& page) {
 }
 
 Task<bool> OutboxShard::LoadPages() {
-  const auto is_unread = [](const auto& entry) { return entry.second->entry_count == 0; };
-  for (TimeDelta delay{}; delay == 0s || std::ranges::any_of(pages_, is_unread); delay = kMinRetryDelay) {
-    co_await SleepFor(scheduler_, delay);
-    for (auto next = pages_.begin(); (next = std::find_if(next, pages_.end(), is_unread)) != pages_.end();) {
-      const std::shared_ptr<OutboxPage> page = next->second;
-      const Result<ArchivePage> content = co_await ReadPage(context_.recording, page->id);
-      next = pages_.upper_bound(page->id);
-      if (page->is_removed) continue;
-      if (content) {
-        page->entry_count = std::max<size_t>(content->size(), 1);
-        for (const auto& [key, value] : *content) AddEntry(key, value, page);
-      } else if (scheduler_.GetWallTime() - GetCreationTime(page->id) >= kMaxEventAge ||
-                 content.GetError().code == ErrorCode::kDataCorrupted) {
-        // No entry needs it, so it is deleted.
-        page->entry_count = 1;
-        context_.recording.counters.GetCounter("webhook_events_lost") += page->event_count;
-        spdlog::error("event=webhook_page_lost page_id={} event_count={} error={:?}", page->id,
-                      page->event_count, content.GetError().message);
-      }
+  // The changes of one revision are applied first, since a page can replace others.
+  co_await SleepFor(scheduler_, TimeDelta());
+  for (ReleaseLoadedTenants(); !loading_tenants_.empty(); ReleaseLoadedTenants()) {
+    // A new page precedes those that could not be read.
+    std::shared_ptr<OutboxPage> page;
+    for (const auto& [page_id, candidate] : pages_) {
+      if (candidate->entry_count == 0 && (!page || candidate->read_time < page->read_time)) page = candidate;
+    }
+    if (page->read_time > scheduler_.GetNow()) {
+      co_await SleepFor(scheduler_, kPagePollInterval);
+      continue;
+    }
+    const Result<ArchivePage> content = co_await ReadPage(context_.recording, page->id);
+    page->read_time = scheduler_.GetNow() + kMinRetryDelay;
+    if (page->is_removed) continue;
+    if (content) {
+      page->entry_count = std::max<size_t>(content->size(), 1);
+      for (const auto& [key, value] : *content) AddEntry(key, value, page);
+    } else if (scheduler_.GetWallTime() - GetCreationTime(page->id) >= kMaxEventAge ||
+               content.GetError().code == ErrorCode::kDataCorrupted) {
+      // No entry needs it, so it is deleted.
+      page->entry_count = 1;
+      context_.recording.counters.GetCounter("webhook_events_lost") += page->event_count;
+      spdlog::error("event=webhook_page_lost page_id={} event_count={} error={:?}", page->id,
+                    page->event_count, content.GetError().message);
     }
   }
   is_loading_ = false;
-  loading_tenants_.clear();
+  co_return true;
+}
+
+void OutboxShard::ReleaseLoadedTenants() {
+  auto loaded_tenants = std::exchange(loading_tenants_, {});
+  for (const auto& [page_id, page] : pages_) {
+    if (page->entry_count == 0) loading_tenants_.insert(page->tenants.begin(), page->tenants.end());
+  }
+  for (const std::string& tenant : loading_tenants_) loaded_tenants.erase(tenant);
+  if (loaded_tenants.empty()) return;
   for (auto& [call_id, call] : calls_) {
+    if (!loaded_tenants.contains(GetTenant(call_id))) continue;
     call.queue.RemoveEntriesOfRemovedPages();
     if (!call.is_sending && !call.send_timer.IsRunning()) call.send_timer.StartAfter({});
   }
-  co_return true;
+}
+
+bool OutboxShard::IsLoading(const CallId& call_id) const {
+  return loading_tenants_.contains(GetTenant(call_id));
+}
+
+bool OutboxShard::HasLoadingTenant(const OutboxPage& page) const {
+  return std::ranges::any_of(page.tenants,
+                             [this](const std::string& tenant) { return loading_tenants_.contains(tenant); });
 }
 
 void OutboxShard::StartMaintenance() {
@@ -226,12 +262,14 @@ void OutboxShard::StartMaintenance() {
 Task<Result<bool>> OutboxShard::MaintainStorage() {
   std::erase_if(calls_, [this](const auto& entry) {
     const Call& call = entry.second;
-    return call.queue.GetEntries().empty() && !call.is_sending && !is_loading_ && context_.deleter.IsIdle() &&
-           scheduler_.GetNow() - call.change_time >= kQueueRetention;
+    return call.queue.GetEntries().empty() && !call.is_sending && !IsLoading(entry.first) &&
+           context_.deleter.IsIdle() && scheduler_.GetNow() - call.change_time >= kQueueRetention;
   });
   const Result<bool> has_losses = co_await CommitLosses();
   // At etcd's quota a loss cannot be written, and a delivered page can still be deleted.
   const Result<bool> has_rewritten = co_await RewritePages();
+  if (has_rewritten) first_page_failure_time_.reset();
+  if (!has_rewritten && !first_page_failure_time_) first_page_failure_time_ = scheduler_.GetNow();
   co_return has_losses&& has_rewritten ? Result<bool>(*has_losses || *has_rewritten)
                                        : (has_losses ? has_rewritten : has_losses);
 }
@@ -265,24 +303,30 @@ std::set<std::string_view> OutboxShard::SelectSpilledTenants() const {
 }
 
 Task<Result<bool>> OutboxShard::CommitLosses() {
-  if (is_loading_) co_return false;
   const WallTime now = scheduler_.GetWallTime();
   MetadataTransaction transaction;
   transaction.conditions = {MakeRegisteredCondition(context_.recording.membership.GetSelf().identity)};
   uint64_t dropped_event_count = 0;
+  const bool is_out_of_space = first_page_failure_time_ &&
+                               scheduler_.GetNow() - *first_page_failure_time_ >= kPageFailureTimeout &&
+                               context_.unpaged_size > kMaxMeanUnpagedSize * context_.shard_count;
+  const std::set<std::string_view> limited_tenants =
+      is_out_of_space ? SelectSpilledTenants() : std::set<std::string_view>();
   for (auto& [call_id, call] : calls_) {
     const auto& entries = call.queue.GetEntries();
-    if (entries.empty() || transaction.writes.size() == kMaxChangeCount) continue;
+    if (entries.empty() || IsLoading(call_id) || transaction.writes.size() == kMaxChangeCount) continue;
     // An `events.lost` does not shorten the time of the events that follow it.
     const bool starts_with_loss = entries.begin()->second.lost_count > 0;
     const auto oldest = std::next(entries.begin(), starts_with_loss && entries.size() > 1 ? 1 : 0);
     const bool has_expired = now - oldest->second.time >= kMaxEventAge;
+    const uint64_t capacity =
+        limited_tenants.contains(GetTenant(call_id)) ? kMinEventsPerCall : GetCapacity(call_id);
     std::optional<EventQueue::Loss> loss;
     if (has_expired && starts_with_loss && entries.size() == 1) {
       if (context_.call_count > kMaxRetainedCallCount) context_.deleter.AddKeys(call.queue.DiscardEntries());
     } else if (has_expired) {
       loss = call.queue.CreateTotalLoss(now);
-    } else if (const uint64_t capacity = GetCapacity(call_id); call.queue.GetEventCount() > capacity) {
+    } else if (call.queue.GetEventCount() > capacity) {
       loss = call.queue.CreateOverflowLoss(capacity, now);
     }
     if (!loss) continue;
@@ -304,7 +348,9 @@ Task<Result<bool>> OutboxShard::RewritePages() {
   bool copies_page = false;
   for (const auto& [page_id, page] : pages_) {
     const size_t needed_count = CountNeededEntries(page);
-    if (is_loading_ || needed_count == page->entry_count || replaced_ids.size() == kMaxChangeCount) continue;
+    if (HasLoadingTenant(*page) || needed_count == page->entry_count ||
+        replaced_ids.size() == kMaxChangeCount)
+      continue;
     page->obsolescence_time = page->obsolescence_time.value_or(now);
     if (needed_count == 0 ||
         (now - *page->obsolescence_time >= kRewriteDelay && !std::exchange(copies_page, true)))
@@ -340,7 +386,9 @@ Task<Result<bool>> OutboxShard::RewritePages() {
 Task<Result<bool>> OutboxShard::WaitForWatch(Result<Revision> revision) {
   if (!revision) co_return revision.GetError();
   const Timestamp deadline = scheduler_.GetNow() + kWatchTimeout;
-  while ((revision_ < *revision || is_loading_) && scheduler_.GetNow() < deadline)
+  const auto is_new_page = [](const auto& entry) { return entry.second->read_time == Timestamp(); };
+  while ((revision_ < *revision || std::ranges::any_of(pages_, is_new_page)) &&
+         scheduler_.GetNow() < deadline)
     co_await SleepFor(scheduler_, kWatchPollInterval);
   co_return true;
 }

@@ -19,6 +19,8 @@ struct OutboxContext {
   // Of all shards, as of about a second ago.
   uint64_t event_count = 0;
   size_t call_count = 0;
+  size_t shard_count = 0;
+  size_t unpaged_size = 0;
   EventCounts event_counts_by_tenant;
 };
 
@@ -40,6 +42,7 @@ class OutboxShard {
   void ApplyChanges(const MetadataChanges& changes);
   uint64_t CountEvents() const;
   void AddEventCounts(EventCounts& counts) const;
+  size_t GetUnpagedSize() const;
   size_t GetCallCount() const { return calls_.size(); }
 
  private:
@@ -64,6 +67,10 @@ class OutboxShard {
 
   void StartLoading(const OutboxPage& page);
   Task<bool> LoadPages();
+  // Resumes the delivery for each tenant whose pages are all read.
+  void ReleaseLoadedTenants();
+  bool IsLoading(const CallId& call_id) const;
+  bool HasLoadingTenant(const OutboxPage& page) const;
 
   void StartMaintenance();
   // Each returns whether it has committed a change.
@@ -85,6 +92,8 @@ class OutboxShard {
   // Those of the pages that are being loaded. Their events wait, because a page can have earlier ones.
   std::set<std::string, std::less<>> loading_tenants_;
   bool is_maintaining_ = false;
+  // Set while the attempts to write a page fail.
+  std::optional<Timestamp> first_page_failure_time_;
   Revision revision_ = 0;
   Timer maintenance_timer_;
   TaskSet tasks_;

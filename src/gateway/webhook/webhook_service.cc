@@ -63,11 +63,13 @@ void WebhookService::RunTick() {
   const Timestamp now = context_.recording.scheduler.GetNow();
   tick_timer_.StartAt(now + kTickInterval);
   context_.event_count = CountPendingEvents();
-  context_.call_count = 0;
+  context_.call_count = context_.shard_count = context_.unpaged_size = 0;
   context_.event_counts_by_tenant.clear();
   for (auto& [prefix, partition] : partitions_) {
     for (const OutboxShard& shard : partition.shards) {
       context_.call_count += shard.GetCallCount();
+      ++context_.shard_count;
+      context_.unpaged_size += shard.GetUnpagedSize();
       shard.AddEventCounts(context_.event_counts_by_tenant);
     }
     if (partition.start_time > now) {

@@ -4,6 +4,7 @@
 
 #include "call/state/call_keys.h"
 #include "recording/catalog/catalog_format.h"
+#include "recording/model/recording_id.h"
 #include "testing/simulated_io/seed_count_test_support.h"
 #include "tests/integration/api/api_test_support.h"
 
@@ -218,11 +219,44 @@ TEST_F(WebhookBacklogTest, QueueIsReplacedByItsCountAfterADay) {
   ExpectEveryEvent(/*expected_lost_count=*/2000);
 }
 
+TEST_F(WebhookBacklogTest, UnreadablePageDelaysOnlyItsOwnTenant) {
+  const std::string prefix = GetOutboxPrefix("globex~call").substr(0, GetOutboxShardPrefix(0).size());
+  const RecordingId page_id = CreateRecordingId(CallId(kArchiveCallId), client_host_.GetWallTime(), 1);
+  ASSERT_TRUE(world_.GetMetadataService().ApplyTransaction({.writes = {{prefix + '~' + page_id, "7 acme"}}}));
+  for (int index = 0; index < 20; ++index) AddEntry("globex~call", 100);
+  world_.RunFor(3s);
+  ASSERT_EQ(SumCounters("webhook_pages_written"), 1);
+  DeliverBacklog();
+  EXPECT_EQ(events_.size(), 2000);
+  EXPECT_EQ(GetPendingCount(), 7);
+  // The delivered page is deleted.
+  EXPECT_EQ(ReadOutbox().size(), 1);
+}
+
 // With one node less, the cluster watches 16 shards at a time.
 class LargerWebhookBacklogTest : public WebhookBacklogTest {
  protected:
   LargerWebhookBacklogTest() : WebhookBacklogTest(/*seed=*/1, /*node_count=*/17) {}
 };
+
+TEST_F(LargerWebhookBacklogTest, BacklogThatNoDiskAcceptsStaysWithinItsNodesShareOfEtcd) {
+  for (int index = 0; index < node_count_; ++index) ASSERT_TRUE(cluster_.SetNodeDiskFull(index, true));
+  identity_size_ = 10'000;
+  const auto add_megabytes = [this](int count) {
+    for (int index = 0; index < 10 * count; ++index) {
+      AddEntry("call", 10);
+      world_.RunFor(20ms);
+    }
+    world_.RunFor(30s);
+  };
+  // A node has about 15 shards.
+  add_megabytes(15);
+  EXPECT_EQ(SumCounters("webhook_events_lost"), 0);
+  add_megabytes(40);
+  EXPECT_LT(MeasureOutbox(), 30 << 20);
+  DeliverBacklog();
+  ExpectEveryEvent(SumCounters("webhook_events_lost"));
+}
 
 TEST_F(LargerWebhookBacklogTest, DrainAndRestartRepeatNoEvent) {
   get_receiver_status_ = [] { return 200; };
