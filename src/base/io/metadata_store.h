@@ -53,7 +53,7 @@ struct MetadataWrite {
 
 // Decides which writes wait when the store is busy.
 enum class MetadataPriority : uint8_t {
-  kUrgent,  // Live video waits for it.
+  kUrgent,  // Live video waits for it, or a request that restricts or stops something.
   kNormal,
   kBackground,
 };

@@ -32,6 +32,14 @@ std::optional<CallCommand> ConvertToLiveStreamCommand(const CommandRequest& requ
   return std::nullopt;
 }
 
+// When etcd is overloaded, these go before other calls' joins and leaves.
+bool IsUrgent(const CommandRequest::Action& action) {
+  const auto* change = std::get_if<ChangeSettings>(&action);
+  return change != nullptr ? IsRestriction(*change)
+                           : std::holds_alternative<RecordingStopRequest>(action) ||
+                                 std::holds_alternative<StopLiveStream>(action);
+}
+
 CommandResponse CreateResponse(const CallRecord& record, const CommandResult& result) {
   CommandResponse response{result};
   if (const DialRecord* dial = result.dial_id ? record.FindDial(*result.dial_id) : nullptr)
@@ -313,12 +321,14 @@ void CallCoordinator::HandleCommand(const CommandRequest& request, std::optional
         begin->has_participants = meeting_.HasParticipants(record);
       return *command;
     };
-    return store_.AddRequest({create_command, std::min(deadline, request_time_ + kCommitTimeout),
-                              [this, callback = std::move(callback)](const Result<CommandResult>& result) {
-                                if (!result) return callback(result.GetError());
-                                callback(CreateResponse(*FindRecord(), *result));
-                              },
-                              MetadataPriority::kNormal, /*needs_copy=*/true});
+    return store_.AddRequest(
+        {create_command, std::min(deadline, request_time_ + kCommitTimeout),
+         [this, callback = std::move(callback)](const Result<CommandResult>& result) {
+           if (!result) return callback(result.GetError());
+           callback(CreateResponse(*FindRecord(), *result));
+         },
+         IsUrgent(request.action) ? MetadataPriority::kUrgent : MetadataPriority::kNormal,
+         /*needs_copy=*/true});
   }
   if (std::holds_alternative<Barrier>(request.action))
     return AddCommand(
@@ -380,7 +390,8 @@ void CallCoordinator::AddCommand(const CommandRequest& request, Timestamp deadli
                          response.settings =
                              response.is_excerpt ? CreateExcerpt(settings, *identities) : settings;
                        callback(std::move(response));
-                     }});
+                     },
+                     IsUrgent(request.action) ? MetadataPriority::kUrgent : MetadataPriority::kNormal});
 }
 
 void CallCoordinator::StartRecordingRequest() {

@@ -75,7 +75,9 @@ CallStore::CallStore(const CallStoreContext& context, CallId call_id, Callbacks 
 
 void CallStore::AddRequest(Request request) {
   const Timestamp now = context_.scheduler.GetNow();
-  if (requests_.size() >= kMaxRequestCount) request.deadline = now;
+  // Joins and leaves must not displace a removal or a stop.
+  if (requests_.size() >= (request.priority == MetadataPriority::kUrgent ? 2 : 1) * kMaxRequestCount)
+    request.deadline = now;
   deadline_timer_.StartNoLaterThan(request.deadline);
   requests_.emplace(next_request_number_++, std::move(request));
   retry_time_ = std::min(retry_time_, now + kMaxRequestRetryDelay);
@@ -378,9 +380,10 @@ CallStore::Batch CallStore::PrepareBatch(const Reservation& reservation) {
     if (copier_ && ((command.id != 0 && !std::holds_alternative<Barrier>(command.action)) ||
                     working_.head.settings_version != settings_version))
       batch.copied_numbers.insert(entry->first);
-    batch.priority = std::min(batch.priority, entry->second.priority);
     close_ended_sessions();
   }
+  // A request that is not in this transaction waits for it too.
+  for (const auto& [number, request] : requests_) batch.priority = std::min(batch.priority, request.priority);
   AddOutboxEntries(batch);
   CompleteHead(batch);
   return batch;

@@ -12,24 +12,6 @@ TimeDelta GetWriteDuration(size_t size) {
   return TimeDelta(1s) * static_cast<int64_t>(size) / static_cast<int64_t>(WriteBudget::kRate);
 }
 
-// A flood of these cannot alternate, since the commands that undo them are refused.
-bool IsRestriction(const ChangeSettings& change) {
-  switch (change.action) {
-    case SettingsAction::kEnd:
-    case SettingsAction::kRemove:
-      return true;
-    case SettingsAction::kMute:
-      return change.is_muted;
-    case SettingsAction::kUpdateCall:
-      return change.entry_policy.is_locked.value_or(false);
-    case SettingsAction::kUpdateParticipant:
-      return change.access.permissions.added.IsEmpty() && !change.access.metadata &&
-             change.access.is_waiting.value_or(true);
-    default:
-      return false;
-  }
-}
-
 // Returns the excess from which `command` is refused.
 std::optional<size_t> FindMaxExcess(const CallRecord& record, const CallCommand& command) {
   if (const auto* change = std::get_if<ChangeSettings>(&command.action))
@@ -43,6 +25,27 @@ std::optional<size_t> FindMaxExcess(const CallRecord& record, const CallCommand&
 }
 
 }  // namespace
+
+// A flood of these cannot alternate, since the commands that undo them are refused.
+bool IsRestriction(const ChangeSettings& change) {
+  switch (change.action) {
+    case SettingsAction::kEnd:
+    case SettingsAction::kRemove:
+    // These pass on what the main call has committed.
+    case SettingsAction::kUpdateBreakout:
+    case SettingsAction::kConfirmMoves:
+      return true;
+    case SettingsAction::kMute:
+      return change.is_muted;
+    case SettingsAction::kUpdateCall:
+      return change.entry_policy.is_locked.value_or(false);
+    case SettingsAction::kUpdateParticipant:
+      return change.access.permissions.added.IsEmpty() && !change.access.metadata &&
+             change.access.is_waiting.value_or(true);
+    default:
+      return false;
+  }
+}
 
 void WriteBudget::AddWrites(const std::vector<MetadataWrite>& writes, Timestamp now) {
   size_t size = 0;

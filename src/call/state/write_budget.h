@@ -5,6 +5,9 @@
 
 namespace ronde {
 
+// Whether no limit of rate may refuse `change`.
+bool IsRestriction(const ChangeSettings& change);
+
 // Bounds the bytes that one call writes to the metadata store, which keeps each revision for minutes. The
 // excess is what the call has written beyond `kRate`. See docs/develop/call-state.md.
 class WriteBudget {

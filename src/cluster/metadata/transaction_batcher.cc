@@ -13,10 +13,15 @@ namespace {
 constexpr size_t kMaxBatchCount = BatchMetadataStore::kMaxBatchSize;
 // etcd accepts requests of up to 1.5 MiB. A larger transaction is sent alone.
 constexpr size_t kMaxBatchBytes = 256 << 10;
+// etcd applies them in 10 ms. The batches of five proxies then delay an urgent transaction or a barrier by
+// 0.1 s. Without this limit, leaves take etcd longer than `kWindowTimeout`, and its queue grows until
+// requests time out.
+constexpr size_t kMaxBatchWriteCount = 192;
 // A batch that was lost with etcd's leader must not block its position until its timeout.
 constexpr TimeDelta kWindowTimeout = 250ms;
 // Of each batch for each lower priority, so that none starves.
 constexpr size_t kReservedCount = 6;
+constexpr size_t kReservedWriteCount = 18;
 // Bounds the search for transactions that do not conflict.
 constexpr size_t kMaxSkippedCount = 256;
 constexpr size_t kMaxQueuedCount = 50'000;
@@ -48,10 +53,13 @@ class TransactionBatcher::Batch {
   // Background transactions advance `background_time`, and are taken while it is not after `now`.
   Batch(Timestamp now, Timestamp& background_time) : now_(now), background_time_(background_time) {}
 
-  void TakeRequests(Queue& queue, size_t max_count) {
+  // The last transaction can exceed `max_write_count`.
+  void TakeRequests(Queue& queue, size_t max_count, size_t max_write_count = kMaxBatchWriteCount) {
     size_t skipped_count = 0;
-    for (auto request = queue.begin();
-         request != queue.end() && max_count > 0 && !is_full_ && skipped_count < kMaxSkippedCount;) {
+    const size_t end_write_count = write_count_ + max_write_count;
+    for (auto request = queue.begin(); request != queue.end() && max_count > 0 &&
+                                       write_count_ < end_write_count && !is_full_ &&
+                                       skipped_count < kMaxSkippedCount;) {
       const MetadataTransaction& transaction = request->transaction;
       const bool is_background = transaction.priority == MetadataPriority::kBackground;
       if (is_background && background_time_ > now_) return;
@@ -71,6 +79,7 @@ class TransactionBatcher::Batch {
   }
 
   Queue& GetRequests() { return requests_; }
+  size_t GetWriteCount() const { return write_count_; }
 
  private:
   // etcd evaluates the conditions of all nested transactions before their writes. Two that exclude each other
@@ -99,7 +108,8 @@ class TransactionBatcher::Batch {
     const bool is_too_large = is_alone || byte_count_ + byte_count > kMaxBatchBytes;
     if (!requests_.empty() && (is_too_large || HasConflict(transaction))) return false;
     byte_count_ += byte_count;
-    is_full_ = is_too_large || requests_.size() + 1 == kMaxBatchCount;
+    write_count_ += transaction.writes.size();
+    is_full_ = is_too_large || requests_.size() + 1 == kMaxBatchCount || write_count_ >= kMaxBatchWriteCount;
     for (const MetadataCondition& condition : transaction.conditions) read_keys_.insert(condition.key);
     for (const MetadataWrite& write : transaction.writes) written_keys_.insert(write.key);
     for (const MetadataRange& range : transaction.reads)
@@ -115,6 +125,7 @@ class TransactionBatcher::Batch {
   std::set<std::string_view> read_keys_;
   std::set<std::string_view> read_prefixes_;
   size_t byte_count_ = 0;
+  size_t write_count_ = 0;
   bool is_full_ = false;
 };
 
@@ -169,7 +180,7 @@ void TransactionBatcher::SendBatch() {
   const size_t first_index = batch_count_ % 8 < queues_.size() ? batch_count_ % 8 : 0;
   batch.TakeRequests(queues_.at(first_index), 1);
   for (size_t index = 0; index < queues_.size(); ++index)
-    batch.TakeRequests(queues_.at(index), kReservedCount);
+    batch.TakeRequests(queues_.at(index), kReservedCount, kReservedWriteCount);
   for (Queue& queue : queues_) batch.TakeRequests(queue, kMaxBatchCount);
 
   std::vector<MetadataTransaction> transactions;
@@ -181,7 +192,8 @@ void TransactionBatcher::SendBatch() {
   queued_count_ -= transactions.size();
   counters_.GetCounter("proxy_batched_transactions") += transactions.size();
   counters_.Increment("proxy_batches");
-  if (transactions.size() < kMaxBatchCount) pacer_.RecordRequest(scheduler_.GetNow());
+  if (transactions.size() < kMaxBatchCount && batch.GetWriteCount() < kMaxBatchWriteCount)
+    pacer_.RecordRequest(scheduler_.GetNow());
   window_[++batch_count_] = scheduler_.GetNow() + kWindowTimeout;
   auto finish = guard_.Bind([this, batch_number = batch_count_, callbacks = std::move(callbacks)](
                                 Result<std::vector<MetadataResponse>> responses) {

@@ -128,8 +128,11 @@ Task<Result<StoredRecording>> RecordingCatalog::UpdateRecording(RecordingId reco
       co_return stored;
     }
     has_sent_write = true;
+    // The answer to a stop waits for the closing of each ledger.
+    MetadataTransaction transaction{.priority = stored->record.GetState() == RecordingState::kStopping
+                                                    ? MetadataPriority::kUrgent
+                                                    : MetadataPriority::kNormal};
     stored->record = std::move(record);
-    MetadataTransaction transaction;
     AddRecordWrite(*stored, transaction);
     const Result<MetadataResponse> response = co_await ExecuteTransaction(transaction, has_unanswered_write);
     if (!response) co_return response.GetError();
