@@ -115,12 +115,38 @@ std::string NormalizeTarget(std::string_view target) {
 }
 
 HttpResponse CreateRefusal(int status, const std::string& message) {
-  const ErrorCode code = status == 429 ? ErrorCode::kResourceExhausted : ErrorCode::kInvalidArgument;
+  const ErrorCode code = status == 429   ? ErrorCode::kResourceExhausted
+                         : status == 503 ? ErrorCode::kUnavailable
+                                         : ErrorCode::kInvalidArgument;
   const boost::json::object error = {{"code", GetName(code)}, {"message", message}};
   HttpResponse response{.status = status,
                         .body = boost::json::serialize(boost::json::object{{"error", error}})};
   if (status == 429) response.headers.emplace_back("Retry-After", "1");
   return response;
+}
+
+std::optional<HttpResponse> RefuseOutdatedRequest(std::string_view request_time, WallTime now) {
+  // With the 5 s in which a controller accepts a command, it is within the 10 s for which that recognizes a
+  // repeat.
+  constexpr int64_t kMaxAgeMs = 4000;
+  if (request_time.empty()) return std::nullopt;
+  int64_t time_ms = 0;
+  const auto [end, error] = std::from_chars(request_time.begin(), request_time.end(), time_ms);
+  if (error != std::errc() || end != request_time.end())
+    return CreateRefusal(400, "Ronde-Request-Time must be an integer: the milliseconds since 1970");
+  const int64_t now_ms = now.time_since_epoch() / 1ms;
+  if (time_ms >= now_ms - kMaxAgeMs && time_ms <= now_ms + kMaxAgeMs) return std::nullopt;
+  HttpResponse response =
+      CreateRefusal(503, fmt::format("Ronde-Request-Time={} is not within {} ms of the node's time_ms={}",
+                                     time_ms, kMaxAgeMs, now_ms));
+  response.headers.emplace_back("Ronde-Time", std::to_string(now_ms));
+  return response;
+}
+
+uint64_t ComputeRequestId(std::string_view id_header, const HttpRequest& request) {
+  if (id_header.empty()) return 0;
+  return ComputeHash(
+      AsBytes(fmt::format("{}\n{} {}\n{}", id_header, request.method, request.target, request.body)));
 }
 
 HttpResponseMessage CreateResponseMessage(const HttpRequestHeader& request, HttpResponse response,

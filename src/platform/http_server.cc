@@ -179,6 +179,8 @@ class Session : public std::enable_shared_from_this<Session> {
                           .authorization = request[http::field::authorization],
                           .body = std::move(request.body()),
                           .content_type = request[http::field::content_type]};
+    converted.request_id = ComputeRequestId(request["Ronde-Request-Id"], converted);
+    std::string request_time = request["Ronde-Request-Time"];
     const bool keep_alive = request.keep_alive();
     pending_header_ = std::move(request.base());
     HttpResponder responder = [session = std::make_shared<std::shared_ptr<Session>>(shared_from_this()),
@@ -190,7 +192,9 @@ class Session : public std::enable_shared_from_this<Session> {
           });
     };
     loop_.PostTask([invoke_service = invoke_service_, responder = std::move(responder),
-                    converted = std::move(converted)]() mutable {
+                    converted = std::move(converted), request_time = std::move(request_time)]() mutable {
+      const WallTime now = std::chrono::floor<TimeDelta>(std::chrono::system_clock::now());
+      if (auto refusal = RefuseOutdatedRequest(request_time, now)) return responder(*std::move(refusal));
       invoke_service(
           [&](HttpService& service) { service.HandleRequest(std::move(converted), std::move(responder)); });
     });

@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "platform/http_client.h"
+#include "platform/http_semantics.h"
 #include "platform/network_thread.h"
 #include "platform/tcp_test_client.h"
 #include "platform/web_socket_connection.h"
@@ -109,6 +110,18 @@ TEST_F(HttpServerTest, AnswersPipelinedRequestsOfAllFormsInOrder) {
       ::testing::MatchesRegex("HTTP/1.1 201 .*POST/abc"
                               "HTTP/1.1 201 .*Connection: keep-alive.*Content-Length: 5\r\n\r\n"
                               "HTTP/1.1 204 .*Connection: close.*GET/e"));
+}
+
+TEST_F(HttpServerTest, DoesNotRunARequestThatWasSentLongAgo) {
+  EXPECT_THAT(ExchangeText({"POST / HTTP/1.0\r\nRonde-Request-Time: 1000\r\n\r\n"}),
+              ::testing::MatchesRegex("HTTP/1.1 503 .*Ronde-Time: [0-9]+.*\"unavailable\".*"));
+  const WallTime now(10'000ms);
+  for (const char* time : {"", "6000", "14000"}) EXPECT_FALSE(RefuseOutdatedRequest(time, now)) << time;
+  for (const char* time : {"5999", "14001", "-1"})
+    EXPECT_EQ(RefuseOutdatedRequest(time, now).value().status, 503);
+  for (const char* time : {"now", "1e4", "99999999999999999999"})
+    EXPECT_EQ(RefuseOutdatedRequest(time, now).value().status, 400);
+  EXPECT_NE(ComputeRequestId("a", {"POST", "/mute"}), ComputeRequestId("a", {"POST", "/remove"}));
 }
 
 TEST_F(HttpServerTest, RefusesBodiesInUnsupportedCodings) {

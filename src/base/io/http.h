@@ -18,6 +18,8 @@ struct HttpRequest {
   std::string authorization;  // Value of the Authorization header.
   std::string body;
   std::string content_type;  // Set by a server. A client sends JSON.
+  // Set by a server. The repeats of a request with the header Ronde-Request-Id share it. Otherwise zero.
+  uint64_t request_id = 0;
 };
 
 struct HttpResponse {

@@ -20,10 +20,13 @@ constexpr TimeDelta kProbeDelay = 2s;
 }  // namespace
 
 Task<Result<CommandResponse>> ExecuteCommand(const ControllerContext& context, CallId call_id,
-                                             CommandRequest::Action action) {
+                                             CommandRequest::Action action, uint64_t request_id) {
   Scheduler& scheduler = context.scheduler;
-  const CommandRequest request{call_id, std::move(action), scheduler.GenerateRandom() | 1,
-                               scheduler.GetWallTime(), /*accepts_excerpt=*/true};
+  // A sender chooses `request_id`, and must not get the result of another kind of command.
+  static_assert(std::variant_size_v<CommandRequest::Action> <= 32);
+  const uint64_t id = request_id != 0 ? request_id << 6 | action.index() << 1 : scheduler.GenerateRandom();
+  const CommandRequest request{call_id, std::move(action), id | 1, scheduler.GetWallTime(),
+                               /*accepts_excerpt=*/true};
   const Timestamp deadline = scheduler.GetNow() + request.GetTimeout();
   const Timestamp probe_time = scheduler.GetNow() + kProbeDelay;
   for (Backoff backoff(kRetryPolicy);;) {

@@ -60,9 +60,10 @@ struct SecureCallRequest {
 };
 
 // Has `action` committed by the call's controller, and repeats it while that moves. After kUnavailable the
-// outcome is unknown. `context` must outlive the task.
+// outcome is unknown. `context` must outlive the task. Calls with the same `request_id`, unless that is zero,
+// have one effect within `kResultRetention`.
 Task<Result<CommandResponse>> ExecuteCommand(const ControllerContext& context, CallId call_id,
-                                             CommandRequest::Action action);
+                                             CommandRequest::Action action, uint64_t request_id = 0);
 
 // Returns the head and the settings as they are stored, without the call's controller. One attempt.
 Task<Result<CallRecord>> ReadStoredCall(const ControllerContext& context, CallId call_id);

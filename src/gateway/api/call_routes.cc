@@ -220,7 +220,8 @@ CallRoutes::Response CallRoutes::RequestRecordingStart(ApiRequest request) {
   const Result<CallId> call_id = ParseStartRequest(request);
   if (!call_id) co_return call_id.GetError();
   const CommandRequest::Action start = RecordingStartRequest();
-  const Result<CommandResponse> response = co_await ExecuteCommand(context_, *call_id, start);
+  const Result<CommandResponse> response =
+      co_await ExecuteCommand(context_, *call_id, start, request.request_id);
   if (!response) co_return response.GetError();
   const Result<RecordingSummary> summary =
       co_await recording_service_.ReadSummary(*response->result.recording_id);
@@ -277,7 +278,7 @@ Task<Result<std::map<CallId, uint64_t>>> CallRoutes::ReadSequences(
 }
 
 // The commands of a large move share transactions.
-Task<Result<CommandResponse>> CallRoutes::CommitChange(SettingsRequest request) {
+Task<Result<CommandResponse>> CallRoutes::CommitChange(SettingsRequest request, uint64_t request_id) {
   const Task<Result<std::map<std::string, uint64_t>>> inspection =
       breakout_updater_.InspectDestinations(request.call_id, request.change);
   std::map<std::string, CallId> destinations = std::exchange(request.change.destinations, {});
@@ -294,7 +295,8 @@ Task<Result<CommandResponse>> CallRoutes::CommitChange(SettingsRequest request) 
       if (!call_id.empty()) change.destination_sequences[call_id] = sequences->at(call_id);
       if (return_numbers->contains(identity)) change.return_numbers[identity] = return_numbers->at(identity);
     }
-    commands.push_back(ExecuteCommand(context_, request.call_id, std::move(change)));
+    commands.push_back(ExecuteCommand(context_, request.call_id, std::move(change),
+                                      request_id != 0 ? request_id + commands.size() : 0));
   } while (!destinations.empty());
   std::optional<Result<CommandResponse>> outcome;
   std::vector<BreakoutUpdate> breakout_updates;
@@ -315,7 +317,7 @@ CallRoutes::Response CallRoutes::ApplyChange(ChangeSettings change, ApiRequest a
   if (request->call_id.empty())
     request->call_id = fmt::format("{}call-{:016x}", GetTenantPrefix(api_request.tenant),
                                    context_.scheduler.GenerateRandom());
-  const Result<CommandResponse> response = co_await CommitChange(*request);
+  const Result<CommandResponse> response = co_await CommitChange(*request, api_request.request_id);
   if (!response) co_return response.GetError();
   context_.counters.Increment("api_call_settings_changes");
 

@@ -41,7 +41,7 @@ class CallRoutes {
   // Returns the sequence number of each call in `destinations`.
   Task<Result<std::map<CallId, uint64_t>>> ReadSequences(std::map<std::string, CallId> destinations);
   // Returns the last response. Moves take several commands, and after an error some may be committed.
-  Task<Result<CommandResponse>> CommitChange(SettingsRequest request);
+  Task<Result<CommandResponse>> CommitChange(SettingsRequest request, uint64_t request_id);
 
   const ControllerContext& context_;
   RemoteCells* const remote_cells_;  // Null in a single cell.

@@ -190,7 +190,8 @@ void HttpRouter::HandleRequest(HttpRequest request, HttpResponder responder,
     ApiRequest api_request{.path_parameters = std::move(*path_parameters),
                            .body = interceptor ? request.body : std::move(request.body),
                            .bearer_credential = ReadBearerCredential(request.authorization),
-                           .content_type = request.content_type};
+                           .content_type = request.content_type,
+                           .request_id = request.request_id};
     for (const auto& parameter : url->params()) api_request.query_parameters[parameter.key] = parameter.value;
     if (const Status status =
             route.access == Access::kApiKey

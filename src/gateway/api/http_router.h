@@ -24,6 +24,7 @@ struct ApiRequest {
   std::string content_type;
   // Of the caller's key. Empty if the key covers all calls. See route_permissions.h.
   std::string tenant;
+  uint64_t request_id = 0;  // See `HttpRequest`.
 
   // Fails with kInvalidArgument unless the body is a JSON object.
   Result<boost::json::object> ParseJsonBody() const;

@@ -41,8 +41,9 @@ struct ForwardedRequest {
   std::string body;
   std::string content_type;
   RequiredCall call;
+  uint64_t request_id = 0;
 
-  RONDE_SERIALIZE(method, target, authorization, body, content_type, call)
+  RONDE_SERIALIZE(method, target, authorization, body, content_type, call, request_id)
 };
 
 // Its response can be a segment or a long listing.
@@ -77,8 +78,8 @@ constexpr size_t kMaxHeldSize = 256 << 20;
 RequestForwarder::RequestForwarder(const HomeContext& context, const HttpRouter& router)
     : context_(context), router_(router), tasks_(context.scheduler) {
   const auto handle_request = [this](const MessageSender&, ForwardedRequest request, const auto& responder) {
-    HttpRequest local{request.method, request.target, request.authorization, std::move(request.body),
-                      request.content_type};
+    HttpRequest local{request.method,          request.target,       request.authorization,
+                      std::move(request.body), request.content_type, request.request_id};
     tasks_.AddTask(RunLocally(std::move(local), request.call), [this,
                                                                 responder](Result<HttpResponse> response) {
       if (!response) return responder(response.GetError());
@@ -207,8 +208,8 @@ Task<Result<HttpResponse>> RequestForwarder::RunInCell(CellId cell_id, HttpReque
   context_.counters.Increment("api_requests_forwarded");
   const Result<std::string> key = co_await FindContact(cell_id);
   if (!key) co_return MakeCellError(context_.GetTable(), cell_id, key.GetError());
-  const ForwardedRequest forwarded{request.method, request.target,       request.authorization,
-                                   request.body,   request.content_type, call};
+  const ForwardedRequest forwarded{request.method,       request.target, request.authorization, request.body,
+                                   request.content_type, call,           request.request_id};
   Channel<Result<ForwardedResponse>> responses;
   tasks_.AddTask(request.method == "GET"
                      ? context_.CallCell(cell_id, *key, ForwardedRead{forwarded}, kServiceTime)

@@ -24,6 +24,8 @@ export class Connection {
   readonly #apiKey: string;
   readonly #timeoutMs: number;
   #urlIndex = 0;
+  /** By origin: how far a node's clock is ahead, if it has refused a request for its time. */
+  readonly #clockOffsetsMs = new Map<string, number>();
 
   constructor({ urls, apiKey, timeoutMs = 30_000 }: ApiOptions) {
     this.#urls = [urls].flat().map((url) => {
@@ -46,12 +48,14 @@ export class Connection {
     const entries = Object.entries(query).filter(([, value]) => value !== undefined);
     const search = new URLSearchParams(entries.map(([name, value]) => [name, String(value)])).toString();
     const target = `${path.replace(/^\//, "")}${search && "?"}${search}`;
+    const requestId = crypto.randomUUID();
     for (let attemptCount = 1; ; ++attemptCount) {
       const urlIndex = this.#urlIndex;
       const attempt = await this.#sendAttempt(
         method,
         new URL(target, this.#urls[urlIndex]),
         body,
+        requestId,
         deadlineMs,
       );
       if ("result" in attempt) return attempt.result as Result;
@@ -67,6 +71,7 @@ export class Connection {
     method: string,
     url: URL,
     body: object | undefined,
+    requestId: string,
     deadlineMs: number,
   ): Promise<{ result: unknown } | { error: RondeError; retryAfterMs?: number }> {
     const timeoutMs =
@@ -76,6 +81,11 @@ export class Connection {
       headers: {
         Authorization: `Bearer ${this.#apiKey}`,
         ...(body && { "Content-Type": "application/json" }),
+        // An attempt that arrives after its repetition then cannot undo a later change.
+        ...(method !== "GET" && {
+          "Ronde-Request-Id": requestId,
+          "Ronde-Request-Time": String(Date.now() + (this.#clockOffsetsMs.get(url.origin) ?? 0)),
+        }),
       },
       body: body && JSON.stringify(body),
       signal: AbortSignal.timeout(
@@ -89,6 +99,8 @@ export class Connection {
     } catch (cause) {
       return { error: new RondeError("unavailable", `${url.origin} did not answer`, undefined, { cause }) };
     }
+    const nodeTimeMs = Number.parseInt(response.headers.get("Ronde-Time") ?? "");
+    if (!Number.isNaN(nodeTimeMs)) this.#clockOffsetsMs.set(url.origin, nodeTimeMs - Date.now());
     const isJson = response.headers.get("Content-Type")?.startsWith("application/json") ?? false;
     const json = (isJson ? JSON.parse(text) : {}) as Partial<components["schemas"]["Error"]> & {
       is_complete?: boolean;
