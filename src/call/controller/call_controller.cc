@@ -360,10 +360,10 @@ void CallController::HandleNodeRevoked(NodeIdentity node) {
   }
 }
 
-Result<RosterPage> CallController::GetRosterPage(uint32_t offset) const {
+Result<RosterPage> CallController::GetRosterPage(const RosterRequest& request) const {
   if (const Status status = CheckEdgesKnown(); !status) return status.GetError();
   return RosterPage{static_cast<uint32_t>(roster_.GetListedCount()),
-                    roster_.ListParticipants(offset, RosterRequest::kPageSize)};
+                    roster_.ListParticipants(request.offset, RosterRequest::kPageSize, request.start_after)};
 }
 
 CallSummary CallController::GetSummary() const {

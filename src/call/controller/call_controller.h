@@ -49,7 +49,7 @@ class CallController {
   void HandleAudioFeedChange() { ScheduleUpdate(); }
   // Returns the call's audio feed, after bringing its edges up to date.
   std::optional<AudioFeedState> UpdateAudioFeed();
-  Result<RosterPage> GetRosterPage(uint32_t offset) const;
+  Result<RosterPage> GetRosterPage(const RosterRequest& request) const;
   std::map<NodeId, int> CountParticipantsByEdge() const;
 
   Timestamp GetRemoteLeaseEndTime() const { return remote_leases_.GetEndTime(); }

@@ -83,7 +83,7 @@ ControllerService::ControllerService(const ControllerContext& context, Recording
         if (const Status status = CheckAuthority(request.call_id); !status)
           return responder(status.GetError());
         const CallController* controller = FindController(request.call_id);
-        responder(controller != nullptr ? controller->GetRosterPage(request.offset)
+        responder(controller != nullptr ? controller->GetRosterPage(request)
                                         : MakeMovingError(request.call_id));
       }));
   registrations_.push_back(messenger.RegisterRequestHandler<PublishDataRequest>(

@@ -216,10 +216,12 @@ bool Roster::HasConfirmedParticipant() const {
   });
 }
 
-std::vector<Participant> Roster::ListParticipants(size_t offset, size_t max_count) const {
+std::vector<Participant> Roster::ListParticipants(size_t offset, size_t max_count,
+                                                  std::optional<ParticipantId> start_after) const {
   std::vector<Participant> page;
-  size_t index = 0;
-  for (auto entry = entries_.begin(); entry != entries_.end() && page.size() < max_count; ++entry) {
+  size_t index = start_after ? offset : 0;
+  for (auto entry = start_after ? entries_.upper_bound(*start_after) : entries_.begin();
+       entry != entries_.end() && page.size() < max_count; ++entry) {
     if (entry->second.visibility == Visibility::kListed && index++ >= offset)
       page.push_back(entry->second.participant);
   }

@@ -50,8 +50,9 @@ class Roster {
   const Participant* FindEarliestParticipant() const;
   // See `Participant::is_unconfirmed`. Those who wait do not count.
   bool HasConfirmedParticipant() const;
-  // The listed ones, in order of participant ID.
-  std::vector<Participant> ListParticipants(size_t offset, size_t max_count) const;
+  // The listed ones, in order of participant ID. `start_after` replaces `offset`.
+  std::vector<Participant> ListParticipants(size_t offset, size_t max_count,
+                                            std::optional<ParticipantId> start_after = {}) const;
   // In order of identity, starting after `start_after`.
   std::vector<Participant> ListParticipantsByIdentity(const std::string& start_after, size_t max_count) const;
   // Returns participants without video who have a microphone on or have spoken: the most recent speakers

@@ -219,6 +219,10 @@ TEST(RosterTest, AnnouncesBoundedPublishersIncludingScreenSharer) {
   EXPECT_EQ(ids.front(), 70);
   EXPECT_EQ(ids.back(), 100);
   EXPECT_EQ(roster.ListParticipants(95, 100).size(), 5);
+  // A leave between two pages skips nobody.
+  const std::vector<Participant> listed = roster.ListParticipants(0, 100);
+  roster.RemoveParticipant(listed[49].id, {});
+  EXPECT_EQ(roster.ListParticipants(50, 100, listed[49].id).at(0).id, listed[50].id);
 }
 
 }  // namespace

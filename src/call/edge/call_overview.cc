@@ -1,5 +1,7 @@
 #include "call/edge/call_overview.h"
 
+#include <algorithm>
+
 namespace ronde {
 
 CallOverview CreateCallOverview(const CallState& state) {
@@ -30,6 +32,21 @@ ParticipantList CreateParticipantList(const CallState& state, const CallSettings
     if (participant->has_microphone) list.back().source_kinds.push_back(SourceKind::kMicrophone);
   }
   return list;
+}
+
+ParticipantListUpdate CreateListUpdate(std::shared_ptr<const ParticipantList> previous_list,
+                                       ParticipantList list) {
+  ParticipantListUpdate update{std::make_shared<const ParticipantList>(std::move(list)),
+                               std::move(previous_list)};
+  if (!update.previous_list) return update;
+  for (const ListedParticipant& participant : *update.previous_list) {
+    if (std::ranges::count(*update.list, participant.id, &ListedParticipant::id) == 0)
+      update.removed_ids.push_back(participant.id);
+  }
+  for (const ListedParticipant& participant : *update.list) {
+    if (std::ranges::count(*update.previous_list, participant) == 0) update.changed.push_back(participant);
+  }
+  return update;
 }
 
 ModerationView CreateModerationView(const CallState& state, const CallSettings& settings) {

@@ -2,6 +2,8 @@
 
 // The parts of a call's state that its participants are told.
 
+#include <memory>
+
 #include "call/protocol/call_settings.h"
 
 namespace ronde {
@@ -49,6 +51,14 @@ struct ListedParticipant {
 
 using ParticipantList = std::vector<ListedParticipant>;
 
+// A version of a call's list, and how it differs from the one before.
+struct ParticipantListUpdate {
+  std::shared_ptr<const ParticipantList> list;
+  std::shared_ptr<const ParticipantList> previous_list;  // Null for the first version.
+  std::vector<ParticipantId> removed_ids;
+  ParticipantList changed;  // Also those who were added.
+};
+
 // What only moderators are told.
 struct ModerationView {
   EntryPolicy entry_policy;
@@ -62,6 +72,8 @@ struct ModerationView {
 CallOverview CreateCallOverview(const CallState& state);
 CallNotices CreateCallNotices(const CallState& state);
 ParticipantList CreateParticipantList(const CallState& state, const CallSettings& settings);
+ParticipantListUpdate CreateListUpdate(std::shared_ptr<const ParticipantList> previous_list,
+                                       ParticipantList list);
 ModerationView CreateModerationView(const CallState& state, const CallSettings& settings);
 
 }  // namespace ronde

@@ -541,8 +541,10 @@ void EdgeCall::BroadcastParticipantList() {
   const CallState& state = controller_link_.GetState();
   if (!state.attendees) return participant_list_.reset();
   ParticipantList list = CreateParticipantList(state, GetSettings());
-  if (participant_list_ && participant_list_->GetValue() == list) return;
-  const Broadcast<ParticipantList>& broadcast = participant_list_.emplace(std::move(list));
+  const auto previous_list = participant_list_ ? participant_list_->GetValue().list : nullptr;
+  if (previous_list && *previous_list == list) return;
+  const Broadcast<ParticipantListUpdate>& broadcast =
+      participant_list_.emplace(CreateListUpdate(previous_list, std::move(list)));
   for (const auto& [participant_id, local] : participants_) {
     if (local.IsInside() && local.participant.needs_participant_list)
       local.member->GetObserver().HandleParticipantList(broadcast);

@@ -123,7 +123,9 @@ class EdgeCall {
   // Empty until the controller has answered.
   const std::optional<Broadcast<CallOverview>>& GetOverview() const { return overview_; }
   // Also empty while no participant of the call needs the list.
-  const std::optional<Broadcast<ParticipantList>>& GetParticipantList() const { return participant_list_; }
+  const std::optional<Broadcast<ParticipantListUpdate>>& GetParticipantList() const {
+    return participant_list_;
+  }
   // Null until the controller has answered. It is created only if a moderator asks.
   const Broadcast<ModerationView>* FindModerationView();
   // See `StreamSwitcher::SetTarget`. Only the growth of the call adds to it, so a high turnover cannot make
@@ -224,7 +226,7 @@ class EdgeCall {
   size_t replay_allowance_ = 0;
   size_t max_participant_count_ = 0;
   std::optional<Broadcast<CallOverview>> overview_;
-  std::optional<Broadcast<ParticipantList>> participant_list_;
+  std::optional<Broadcast<ParticipantListUpdate>> participant_list_;
   std::optional<Broadcast<ModerationView>> moderation_view_;
   Timer overview_timer_;
   Timer settings_timer_;

@@ -45,6 +45,7 @@ struct JoinRequest {
   View view;
   bool has_video_orientation = false;
   bool needs_participant_list = false;
+  bool accepts_list_changes = false;
   bool allows_redirect = false;
   // The client understands `switch_state` and `switch`.
   bool uses_standby = false;

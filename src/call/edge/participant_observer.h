@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <set>
 #include <span>
 
@@ -15,15 +16,17 @@ class Broadcast {
   explicit Broadcast(Value value) : value_(std::move(value)) {}
 
   const Value& GetValue() const { return value_; }
+  // The result is valid until the next call.
   const std::string& GetEncoding(std::string (*encode)(const Value&)) const {
-    if (std::exchange(encode_, encode) != encode) encoding_ = encode(value_);
-    return encoding_;
+    const auto entry = std::ranges::find(encodings_, encode, &Encoding::first);
+    return entry != encodings_.end() ? entry->second : encodings_.emplace_back(encode, encode(value_)).second;
   }
 
  private:
+  using Encoding = std::pair<std::string (*)(const Value&), std::string>;
+
   Value value_;
-  mutable std::string (*encode_)(const Value&) = nullptr;
-  mutable std::string encoding_;
+  mutable std::vector<Encoding> encodings_;
 };
 
 struct ReceiveSlotAssignment {
@@ -52,7 +55,7 @@ class ParticipantObserver {
   virtual void HandleNotices(const CallNotices& /*notices*/) {}
   // A participant who waits gets none of these three.
   virtual void HandleCallOverview(const Broadcast<CallOverview>& /*overview*/) {}
-  virtual void HandleParticipantList(const Broadcast<ParticipantList>& /*list*/) {}
+  virtual void HandleParticipantList(const Broadcast<ParticipantListUpdate>& /*list*/) {}
   virtual void HandleData(const Broadcast<DataMessage>& /*message*/) {}
   // The node cannot reach the call's home in another cell, and passes no media until it can again.
   virtual void HandleInterruption(bool /*is_interrupted*/) {}

@@ -332,12 +332,12 @@ void ParticipantSession::SendCallOverview(const Broadcast<CallOverview>& overvie
   observer_.HandleCallOverview(Broadcast(std::move(h264_overview)));
 }
 
-void ParticipantSession::FetchRosterPage(uint32_t offset,
+void ParticipantSession::FetchRosterPage(uint32_t offset, std::optional<ParticipantId> start_after,
                                          const std::function<void(const Result<RosterPage>&)>& callback) {
-  RunWhenAdmitted([this, offset, callback](const Status& access) {
+  RunWhenAdmitted([this, offset, start_after, callback](const Status& access) {
     if (!access) return callback(access.GetError());
     context_.messenger.Call(call_.GetControllerLink().GetControllerId(),
-                            RosterRequest{call_.GetCallId(), offset}, kRosterTimeout, callback);
+                            RosterRequest{call_.GetCallId(), offset, start_after}, kRosterTimeout, callback);
   });
 }
 

@@ -89,7 +89,8 @@ class ParticipantSession final : private EdgeCall::Member {
   }
 
   // The callbacks of these four may run after the session's end, since its connection outlasts a move.
-  void FetchRosterPage(uint32_t offset, const std::function<void(const Result<RosterPage>&)>& callback);
+  void FetchRosterPage(uint32_t offset, std::optional<ParticipantId> start_after,
+                       const std::function<void(const Result<RosterPage>&)>& callback);
   void PublishData(DataMessage message, const std::function<void(const Status&)>& callback);
   void SetRecording(bool is_enabled, const std::function<void(const Status&)>& callback);
   void Moderate(ModeratorRequest request, const ModeratorCallback& callback);

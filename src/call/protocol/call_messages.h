@@ -148,8 +148,10 @@ struct RosterRequest {
 
   CallId call_id;
   uint32_t offset = 0;
+  // Replaces `offset`, which skips a participant for each earlier one who leaves.
+  std::optional<ParticipantId> start_after;
 
-  RONDE_SERIALIZE(call_id, offset)
+  RONDE_SERIALIZE(call_id, offset, start_after)
 };
 
 }  // namespace ronde

@@ -15,7 +15,7 @@ constexpr TimeDelta kJoinRetryDelay = 30ms;
 // The controller's refusal, which names the cause, arrives before the edge's own timeout.
 constexpr TimeDelta kResponseAllowance = 50ms;
 constexpr BackoffPolicy kLeaveRetryPolicy{.initial_delay = 30ms, .max_delay = 400ms};
-constexpr size_t kMaxLeavesPerRequest = 200;
+constexpr size_t kMaxLeavesPerJoin = 200;
 // While nothing is committed. The session of a leave beyond it ends by timeout.
 constexpr size_t kMaxLeaveCount = 5000;
 
@@ -52,7 +52,7 @@ void SessionLink::SendJoin(uint64_t join_number) {
   request.departures.clear();
   for (const Leave& leave : leaves_) {
     if (leave.identity == request.session.participant.identity &&
-        request.departures.size() < kMaxLeavesPerRequest)
+        request.departures.size() < kMaxLeavesPerJoin)
       request.departures.push_back(DescribeLeave(leave));
   }
   messenger_.Call(request.controller.id, request, timeout,
@@ -118,8 +118,8 @@ Departure SessionLink::DescribeLeave(const Leave& leave) const {
 
 void SessionLink::SendLeaves() {
   LeaveCallRequest request{call_id_};
-  for (size_t index = 0; index < std::min(leaves_.size(), kMaxLeavesPerRequest); ++index)
-    request.departures.push_back(DescribeLeave(leaves_[index]));
+  // The controller must know them all while it can commit none, or it takes the others for lost.
+  for (const Leave& leave : leaves_) request.departures.push_back(DescribeLeave(leave));
   is_leave_in_flight_ = true;
   const NodeIdentity controller = FindCallController(membership_, call_id_);
   messenger_.Call(

@@ -104,6 +104,7 @@ JoinRequest ReadJoin(const JsonReader& reader) {
   join.sdp = reader.ReadString("sdp");
   join.has_video_orientation = reader.ReadBoolean("video_orientation", false);
   join.needs_participant_list = reader.ReadBoolean("list_participants", false);
+  join.accepts_list_changes = reader.ReadBoolean("list_changes", false);
   join.allows_redirect = reader.ReadBoolean("allow_redirect", false);
   join.uses_standby = reader.ReadBoolean("use_standby", false);
   join.selects_region = reader.ReadBoolean("select_region", false);
@@ -173,8 +174,12 @@ ClientMessage ReadMessage(const JsonReader& reader) {
   if (type == "positions") return PositionsMessage{ReadPositions(reader)};
   const RequestHeader header{static_cast<uint32_t>(reader.ReadInteger("request_id", 0, UINT32_MAX, 0)),
                              reader.ReadString("expected_call_id", "")};
-  if (type == "roster")
-    return RosterMessage{static_cast<uint32_t>(reader.ReadInteger("offset", 0, INT32_MAX, 0)), header};
+  if (type == "roster") {
+    RosterMessage message{static_cast<uint32_t>(reader.ReadInteger("offset", 0, INT32_MAX, 0)), header};
+    if (const int64_t id = reader.ReadInteger("start_after", 0, INT64_MAX, -1); id >= 0)
+      message.start_after = ParticipantId{static_cast<uint64_t>(id)};
+    return message;
+  }
   if (type == "data") return PublishDataMessage{ReadData(reader), header};
   if (type == "recording") return RecordingMessage{reader.ReadBoolean("enabled"), header};
   if (type == "moderate") {

@@ -41,6 +41,7 @@ struct RequestHeader {
 struct RosterMessage {
   uint32_t offset = 0;
   RequestHeader header;
+  std::optional<ParticipantId> start_after;
 };
 
 struct PublishDataMessage {

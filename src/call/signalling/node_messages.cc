@@ -144,8 +144,16 @@ std::string FormatNotices(const CallNotices& notices) {
                                    {"audio_feed", notices.has_audio_feed}});
 }
 
-std::string FormatParticipants(const ParticipantList& list) {
-  return FormatMessage("participants", {{"participants", ConvertToArray(list, ConvertListedParticipant)}});
+std::string FormatParticipants(const ParticipantListUpdate& update) {
+  return FormatMessage("participants",
+                       {{"participants", ConvertToArray(*update.list, ConvertListedParticipant)}});
+}
+
+std::string FormatParticipantChanges(const ParticipantListUpdate& update) {
+  return FormatMessage(
+      "participant_changes",
+      {{"removed", ConvertToArray(update.removed_ids, [](ParticipantId id) { return ToInteger(id); })},
+       {"changed", ConvertToArray(update.changed, ConvertListedParticipant)}});
 }
 
 std::string FormatData(const DataMessage& message) {

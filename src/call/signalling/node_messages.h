@@ -17,7 +17,8 @@ std::string FormatPreview(const CallPreview& preview, const std::vector<std::str
 std::string FormatResumeToken(const ResumeInfo& resume);
 std::string FormatCall(const CallOverview& overview);
 std::string FormatNotices(const CallNotices& notices);
-std::string FormatParticipants(const ParticipantList& list);
+std::string FormatParticipants(const ParticipantListUpdate& update);
+std::string FormatParticipantChanges(const ParticipantListUpdate& update);
 std::string FormatRoster(uint32_t request_id, uint32_t offset, const RosterPage& page);
 std::string FormatData(const DataMessage& message);
 // Returns a `done` or an `error` message. `result` is JSON, or empty.

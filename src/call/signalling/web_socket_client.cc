@@ -60,8 +60,10 @@ class WebSocketClient final : public ClientObserver {
     SendMessage(overview.GetEncoding(FormatCall));
   }
   void HandleNotices(const CallNotices& notices) override { SendMessage(FormatNotices(notices)); }
-  void HandleParticipantList(const Broadcast<ParticipantList>& list) override {
-    SendMessage(list.GetEncoding(FormatParticipants));
+  void HandleParticipantList(const Broadcast<ParticipantListUpdate>& update) override {
+    const bool has_previous_list = sent_list_ && sent_list_ == update.GetValue().previous_list;
+    if (accepts_list_changes_) sent_list_ = update.GetValue().list;
+    SendMessage(update.GetEncoding(has_previous_list ? FormatParticipantChanges : FormatParticipants));
   }
   void HandleData(const Broadcast<DataMessage>& message) override {
     SendMessage(message.GetEncoding(FormatData));
@@ -99,6 +101,8 @@ class WebSocketClient final : public ClientObserver {
   bool has_message_ = false;
   bool is_preview_ = false;
   std::optional<ParticipantAccess> sent_access_;
+  bool accepts_list_changes_ = false;
+  std::shared_ptr<const ParticipantList> sent_list_;  // Null unless `accepts_list_changes_`.
   // The messages that followed `join` before its answer. The rate limit bounds them.
   std::vector<std::string> held_texts_;
   Timer held_text_timer_{context_.scheduler, [this] { ProcessHeldTexts(); }};
@@ -165,7 +169,10 @@ Status WebSocketClient::DispatchMessage(const ClientMessage& message) {
     SendMessage(FormatPong());
     return kOk;
   }
-  if (const auto* join = std::get_if<JoinRequest>(&message)) return connection_.Join(*join);
+  if (const auto* join = std::get_if<JoinRequest>(&message)) {
+    accepts_list_changes_ |= join->accepts_list_changes;
+    return connection_.Join(*join);
+  }
   if (const auto* preview = std::get_if<PreviewMessage>(&message)) return SendPreview(preview->token);
   const auto* switch_request = std::get_if<SwitchRequest>(&message);
   if (connection_.IsStandby() != (switch_request != nullptr))
@@ -194,7 +201,8 @@ Status WebSocketClient::DispatchMessage(const ClientMessage& message) {
     connection_.ReportPositions(positions->positions);
   } else if (const auto* roster = std::get_if<RosterMessage>(&message)) {
     session->FetchRosterPage(
-        roster->offset, guard_.Bind([this, request = *roster](const Result<RosterPage>& page) {
+        roster->offset, roster->start_after,
+        guard_.Bind([this, request = *roster](const Result<RosterPage>& page) {
           SendMessage(page ? FormatRoster(request.header.request_id, request.offset, *page)
                            : FormatResponse(request.header.request_id, page.GetError()));
         }));

@@ -85,6 +85,7 @@ void ScriptedParticipant::SendJoin(std::unique_ptr<WebSocket> web_socket, bool u
   tracks.push_back({MediaKind::kVideo, TrackDirection::kReceive, {Codec::kVp8, Codec::kH264}});
   JoinMessage join{
       .token = join_token, .layout = "main", .sdp = offer_.emplace(host_, GetDtlsContext(), tracks).GetSdp()};
+  join.other_fields = other_join_fields;
   if (has_sources)
     join.sources = {{SourceKind::kMicrophone, 0},
                     {SourceKind::kCamera, 1, {{320, 180, 15, 1, DataRate::FromKbps(100)}}}};

@@ -38,6 +38,7 @@ class ScriptedParticipant {
   bool IsInCall() const { return is_open && !FindLastMessage("call").is_null(); }
 
   std::string join_token;
+  boost::json::object other_join_fields;
   bool has_sources = true;
   bool are_sources_enabled = true;
   bool is_handover = false;

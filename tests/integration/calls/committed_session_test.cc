@@ -142,6 +142,38 @@ TEST_F(CommittedSessionTest, ParticipantResumesWithoutEtcdAfterItsNodeAndControl
                                             "participant.joined bob", "call.recovered"));
 }
 
+TEST_F(CommittedSessionTest, ManyLeavesOfOneEdgeDuringAnOutageAreNoTimeouts) {
+  constexpr int kParticipantCount = 260;
+  for (int index = 0; index < kParticipantCount; ++index) {
+    ScriptedParticipant& participant = AddParticipant(std::to_string(index));
+    participant.has_sources = false;
+    participant.Connect(0, /*uses_join_token=*/true);
+    ASSERT_TRUE(world_.RunUntil([&] { return participant.IsInCall(); }, 3s));
+  }
+  store_.SetAvailable(false);
+  for (ScriptedParticipant& participant : participants_) participant.SendMessage(R"({"type": "leave"})");
+  world_.RunFor(30s);
+  store_.SetAvailable(true);
+  world_.RunFor(10s);
+  const auto is_leave = [](const json::value& event) {
+    return event.at("type") == "participant.left" && event.at("reason") == "left";
+  };
+  EXPECT_EQ(std::ranges::count_if(events_, is_leave), kParticipantCount);
+}
+
+TEST_F(CommittedSessionTest, RepeatOfARequestWithAnIdUndoesNoLaterChange) {
+  const HttpRequest readmission{.method = "POST",
+                                .target = "/v1/calls/call/participants/rex/readmit",
+                                .authorization = "Bearer " + cluster_.GetEndpoints().keys.api_key,
+                                .request_id = 7};
+  ASSERT_EQ(SendRequest(readmission).status, 200);
+  RequestJson("POST", "/v1/calls/call/participants/rex/remove");
+  world_.RunFor(8s);
+  api_node_index_ = 1;
+  ASSERT_EQ(SendRequest(readmission).status, 200);
+  EXPECT_EQ(RequestJson("GET", "/v1/calls/call").at("removed_identities"), json::array{"rex"});
+}
+
 TEST_F(CommittedSessionTest, LeaveDuringAnOutageIsReportedAfterIt) {
   ScriptedParticipant& alice = Join("alice", 0);
   world_.RunFor(1s);

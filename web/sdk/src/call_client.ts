@@ -333,6 +333,7 @@ export class CallClient {
           sources,
           view: this.view,
           list_participants: true,
+          list_changes: true,
           use_standby: true,
           ...credentials,
           ...("token" in credentials && { client_id: CLIENT_ID, join_number: ++joinCount }),

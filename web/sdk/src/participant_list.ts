@@ -7,6 +7,7 @@ import type { Subscriptions } from "./subscriptions.js";
 
 // The protocol's grace period, in which the other participants of a failed node resume.
 const REMOVAL_DELAY_AFTER_FAILOVER_MS = 5000;
+export const ROSTER_PAGE_SIZE = 100;
 
 /** Turns the node's snapshots of the other participants into objects and events. */
 export class ParticipantList {

@@ -159,7 +159,7 @@ export type Request =
   | { type: "data"; payload: string; topic: string; recipients?: { identity: string }[] }
   | { type: "recording"; enabled: boolean }
   | { type: "moderate"; action: string; identity?: string; call_id?: string; body?: object }
-  | { type: "roster"; offset: number };
+  | { type: "roster"; offset: number; start_after?: number };
 
 export type Response = { request_id: number } & (
   | { type: "done"; result?: object }
@@ -176,6 +176,7 @@ export type ClientMessage =
       sources: SourceDeclaration[];
       view: View;
       list_participants: true;
+      list_changes: true;
       use_standby: true;
       client_id?: number;
       join_number?: number;
@@ -196,6 +197,13 @@ export type ClientMessage =
   | { type: "commit"; state: object }
   | { type: "positions"; positions: Position[] }
   | { type: "ping" | "ready" | "leave" };
+
+/** Turns the last `participants` of its connection into the next. */
+export interface ParticipantChanges {
+  type: "participant_changes";
+  removed: number[];
+  changed: ListedParticipant[];
+}
 
 /** The messages that describe the call rather than the connection. */
 export type CallMessage =

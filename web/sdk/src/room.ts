@@ -5,7 +5,7 @@ import { EventEmitter } from "./event_emitter.js";
 import { LocalParticipant } from "./local_participant.js";
 import type { MediaConnection } from "./media_connection.js";
 import { Moderation } from "./moderation.js";
-import { ParticipantList } from "./participant_list.js";
+import { ParticipantList, ROSTER_PAGE_SIZE } from "./participant_list.js";
 import { applyAccess } from "./permissions.js";
 import type {
   Access,
@@ -191,15 +191,17 @@ export class Room extends EventEmitter<RoomEvents> {
     await this.sendRequest({ type: "recording", enabled: Boolean(isEnabled) });
   }
 
-  /** Returns everybody in the call. Those who join or leave meanwhile can make it miss others. */
+  /** Returns everybody in the call. It may lack those who join meanwhile. */
   async fetchRoster(): Promise<ParticipantInfo[]> {
     const participantsByIdentity = new Map<string, ParticipantInfo>();
-    for (let offset = 0; ;) {
-      const page = (await this.sendRequest({ type: "roster", offset })) as Response & { type: "roster" };
+    for (let offset = 0, lastId: number | undefined; ;) {
+      const request = { type: "roster", offset, start_after: lastId } as const;
+      const page = (await this.sendRequest(request)) as Response & { type: "roster" };
       for (const entry of page.participants)
         participantsByIdentity.set(entry.identity, convertToParticipantInfo(entry));
       offset += page.participants.length;
-      if (offset >= page.participant_count) return [...participantsByIdentity.values()];
+      lastId = page.participants.at(-1)?.participant_id;
+      if (page.participants.length < ROSTER_PAGE_SIZE) return [...participantsByIdentity.values()];
     }
   }
 

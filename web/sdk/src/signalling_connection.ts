@@ -1,5 +1,5 @@
 import { RondeError } from "./error.js";
-import type { ClientMessage, NodeMessage } from "./protocol.js";
+import type { ClientMessage, ListedParticipant, NodeMessage, ParticipantChanges } from "./protocol.js";
 import { FIRST_STANDBY_PREFERENCE_MS, SPARE_STANDBY_DELAY_MS } from "./reconnect_policy.js";
 import { waitForDuration } from "./timers.js";
 
@@ -28,6 +28,8 @@ export interface SpareStandbys {
 
 /** One WebSocket to one node. */
 export class SignallingConnection {
+  private participantsById = new Map<number, ListedParticipant>();
+
   private constructor(
     private readonly socket: WebSocket,
     /** An upper bound, from the handshake and the answer to the first message. */
@@ -130,8 +132,19 @@ export class SignallingConnection {
   }
 
   setHandlers(onMessage: (message: NodeMessage) => void, onClose: () => void): void {
-    this.socket.onmessage = (event: MessageEvent<string>) => onMessage(JSON.parse(event.data) as NodeMessage);
+    this.socket.onmessage = (event: MessageEvent<string>) =>
+      onMessage(this.expandChanges(JSON.parse(event.data) as NodeMessage | ParticipantChanges));
     this.socket.onclose = onClose;
+  }
+
+  /** Returns the whole list for `participant_changes`, and any other message as it is. */
+  private expandChanges(message: NodeMessage | ParticipantChanges): NodeMessage {
+    if (message.type === "participants")
+      this.participantsById = new Map(message.participants.map((entry) => [entry.participant_id, entry]));
+    if (message.type !== "participant_changes") return message;
+    for (const participantId of message.removed) this.participantsById.delete(participantId);
+    for (const entry of message.changed) this.participantsById.set(entry.participant_id, entry);
+    return { type: "participants", participants: [...this.participantsById.values()] };
   }
 
   send(message: ClientMessage): void {
