@@ -152,8 +152,9 @@ class AudioFeedFixture : public HostControlsFixture<Base> {
       for (const auto& [identity, speaker] : speakers_) {
         Bytes payload = {0xf8};
         AppendBytes(payload, AsBytes(fmt::format("{:08}", sent_packets_.size())));
-        if (speaker->IsInCall() && speaker->SendAudioPacket(std::move(payload), kSpeechLevel,
-                                                            this->client_host_.GetNow().time_since_epoch()))
+        if (speaker->IsInCall() &&
+            speaker->SendAudioPacket(std::move(payload), kSpeechLevel,
+                                     this->client_host_.GetNow().time_since_epoch() - rtp_clock_lag_))
           sent_packets_.push_back({identity, this->client_host_.GetWallTime()});
       }
       this->world_.RunFor(kAudioPacketDuration);
@@ -212,6 +213,7 @@ class AudioFeedFixture : public HostControlsFixture<Base> {
   std::list<FeedClient> readers_;
   std::vector<SentPacket> sent_packets_;
   bool checks_capture_times_ = true;
+  TimeDelta rtp_clock_lag_{};
 };
 
 class AudioFeedTest : public AudioFeedFixture<ApiTest> {
@@ -248,6 +250,19 @@ class AudioFeedTest : public AudioFeedFixture<ApiTest> {
 
   int key_count_ = 0;
 };
+
+TEST_F(AudioFeedTest, KeepsTheCaptureTimesOfASpeakerWhoseRtpClockPausesInAMute) {
+  ScriptedParticipant& speaker = AddSpeaker("a", 0);
+  const FeedClient& reader = StartReader(1);
+  SendSpeech(1s);
+  speaker.SendMessage(R"({"type": "source", "kind": "microphone", "enabled": false})");
+  world_.RunFor(3s);
+  speaker.SendMessage(R"({"type": "source", "kind": "microphone", "enabled": true})");
+  world_.RunFor(100ms);
+  rtp_clock_lag_ = 3100ms;
+  SendSpeech(1s);
+  ExpectCompleteAudio(reader);
+}
 
 TEST_F(AudioFeedTest, GivesEverySpeakerToEachReader) {
   // A listener gets only three of one edge's speakers.
@@ -733,9 +748,14 @@ TEST_F(CellAudioFeedTest, ReadsAndCaptionsACallOfTwoOtherRegions) {
 
 TEST_F(CellAudioFeedTest, StartsAtTheHomesTimeInCellsWithOtherClocks) {
   checks_capture_times_ = false;
-  for (int index = 0; index < 5; ++index) {
-    ASSERT_TRUE(cluster_.SetNodeClockOffset(kUsNode + index, -8s));
-    ASSERT_TRUE(cluster_.SetNodeClockOffset(kAsiaNode + index, 8s));
+  const DeploymentLayout& layout = cluster_.GetLayout();
+  for (const auto& [node_index, offset] : {std::pair(kUsNode, -8s), {kAsiaNode, 8s}}) {
+    for (const int host_index : layout.GetCell(layout.GetCellOfNode(node_index)).control_host_indexes) {
+      cluster_.KillControlHost(host_index);
+      cluster_.GetControlHost(host_index).StepWallClock(offset);
+      ASSERT_TRUE(cluster_.RestartControlHost(host_index));
+      world_.RunFor(1s);
+    }
   }
   world_.RunFor(5s);
   AddSpeaker("alice", 0);

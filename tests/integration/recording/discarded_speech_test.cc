@@ -66,6 +66,7 @@ class DiscardedSpeechTest : public ApiTest {
 
   ScriptedParticipant* speaker_ = nullptr;
   std::string path_;
+  Timer timer_{client_host_, [this] { SendPacket(); }};
 
  private:
   static std::string FormatPayload(size_t index) { return fmt::format("\xf8packet{:06}", index); }
@@ -79,7 +80,6 @@ class DiscardedSpeechTest : public ApiTest {
 
   WallTime start_time_;
   std::vector<WallTime> send_times_;
-  Timer timer_{client_host_, [this] { SendPacket(); }};
 };
 
 TEST_F(DiscardedSpeechTest, PlaysTheSpeechBetweenTheStartAndTheFirstFrame) {
@@ -109,6 +109,17 @@ TEST_F(DiscardedSpeechTest, KeepsTheSpeechThatOvertakesTheSwitchToAStandby) {
   standby.SendMessage(FormatSwitchMessage({previous.GetResumeToken()}));
   world_.RunFor(2s);
   EXPECT_THAT(StopAndExpectCoverage(), IsEmpty());
+}
+
+TEST_F(DiscardedSpeechTest, MarksTheSpeechOfAnUplinkThatStallsAtTheStop) {
+  StartSpeaker(0);
+  StartRecording();
+  world_.RunFor(3s);
+  // The node sees a stall as the end of the packets within a word, without a mute or a leave.
+  timer_.Stop();
+  world_.RunFor(3s);
+  RequestJson("POST", path_ + "/stop");
+  ExpectKnownIssue("CORE-105", !RequestJson("GET", path_).at("speech_gaps").as_array().empty());
 }
 
 class UnadmittedSpeechTest : public DiscardedSpeechTest {
