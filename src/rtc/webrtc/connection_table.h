@@ -26,6 +26,9 @@ class ConnectionTable {
   // Returns false, and leaves `datagram` unchanged, if it belongs to no connection.
   bool DeliverDatagram(const SocketAddress& source, MutableByteView datagram, Timestamp arrival_time);
 
+  // For an address that a connection of another table has validated. The observer does not run.
+  void RemoveRoute(const SocketAddress& address) { connections_by_address_.erase(address); }
+
   SendQueue& GetSendQueue() { return send_queue_; }
   size_t GetConnectionCount() const { return connections_by_ufrag_.size(); }
 

@@ -221,10 +221,21 @@ void MediaThread::UpdateDirectory(const SocketAddress& address, bool is_routed) 
   if (directory.steered_addresses.erase(address) > 0) directory.has_steering_changed = true;
   auto& threads = directory.threads_by_address;
   if (is_routed) {
-    threads[address] = this;
+    // A NAT has given this client an address that another thread's connection had, and would still claim.
+    MediaThread* const previous_owner = std::exchange(threads[address], this);
+    if (previous_owner != nullptr && previous_owner != this)
+      previous_owner->PostFromOtherThread(
+          [previous_owner, address] { previous_owner->ReleaseAddress(address); });
   } else if (const auto route = threads.find(address); route != threads.end() && route->second == this) {
     threads.erase(route);
   }
+}
+
+void MediaThread::ReleaseAddress(const SocketAddress& address) {
+  ConnectionDirectory& directory = environment_.directory;
+  const std::lock_guard lock(directory.mutex);
+  const auto route = directory.threads_by_address.find(address);
+  if (route == directory.threads_by_address.end() || route->second != this) table_->RemoveRoute(address);
 }
 
 }  // namespace ronde

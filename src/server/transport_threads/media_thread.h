@@ -64,6 +64,7 @@ class MediaThread final : public RtpLoop {
   void TransferTcpConnection(MediaThread& owner);
   PeerConnectionCallbacks CreateCallbacks(ConnectionLink& link);
   void UpdateDirectory(const SocketAddress& address, bool is_routed);
+  void ReleaseAddress(const SocketAddress& address);
 
   const Environment environment_;
   const int index_;

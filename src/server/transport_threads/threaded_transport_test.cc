@@ -26,16 +26,17 @@ std::unique_ptr<DatagramSocket> BindLoopbackSocket(EventLoop& loop, Counters& co
 class RemappedSocket : public DatagramSocket {
  public:
   RemappedSocket(EventLoop& loop, Counters& counters)
-      : loop_(loop),
-        counters_(counters),
-        socket_(BindLoopbackSocket(loop, counters)),
-        next_socket_(BindLoopbackSocket(loop, counters)) {}
+      : loop_(loop), counters_(counters), socket_(BindLoopbackSocket(loop, counters)) {}
 
   // Repeats the last STUN check from the new address, as a client does that notices the change.
-  void ChangeMapping(const SocketAddress& server, std::unique_ptr<DatagramSocket> socket = nullptr) {
-    socket_ = socket ? std::move(socket) : std::exchange(next_socket_, BindLoopbackSocket(loop_, counters_));
+  // Returns the socket of the released address.
+  std::unique_ptr<DatagramSocket> ChangeMapping(const SocketAddress& server,
+                                                std::unique_ptr<DatagramSocket> socket = nullptr) {
+    if (!socket) socket = BindLoopbackSocket(loop_, counters_);
+    std::swap(socket, socket_);
     socket_->SetReceiver(receiver_);
     socket_->SendDatagram(server, last_check_);
+    return socket;
   }
 
   SocketAddress GetLocalAddress() const override { return socket_->GetLocalAddress(); }
@@ -60,8 +61,6 @@ class RemappedSocket : public DatagramSocket {
   EventLoop& loop_;
   Counters& counters_;
   std::unique_ptr<DatagramSocket> socket_;
-  // Bound in advance, so that its port is not one that another client has just released.
-  std::unique_ptr<DatagramSocket> next_socket_;
   Receiver receiver_;
   Bytes message_;
   Bytes last_check_;
@@ -190,6 +189,17 @@ TEST_F(ThreadedTransportTest, FollowsClientsWhoseNewAddressesReachOtherThreads) 
   ExpectEcho(10);
   EXPECT_TRUE(
       loop_.RunUntil([&] { return counters_.GetCounter("media_thread_forwarded_datagrams") > 0; }, kTimeout));
+}
+
+TEST_F(ThreadedTransportTest, FollowsClientsThatTakeTheAddressesThatOthersHaveReleased) {
+  for (int index = 0; index < 16; ++index) AddClient();
+  ASSERT_TRUE(WaitUntilConnected());
+  ExpectEcho(5);
+  std::unique_ptr<DatagramSocket> released_socket;
+  for (const auto& client : clients_)
+    released_socket = client->socket.ChangeMapping(address_, std::move(released_socket));
+  released_socket.reset();
+  ExpectEcho(10);
 }
 
 TEST_F(ThreadedTransportTest, SteersClientsOfOneCallToOneThread) {
