@@ -21,6 +21,8 @@ struct RecordingContext {
   std::function<Task<Status>(const StoredRecording&)> adopt_tail;
   // Set by `UploadScheduler`, so absent without an object store.
   std::optional<std::string> upload_key_prefix;
+  // Of the nodes that have recently failed to store an archive page.
+  std::map<NodeIdentity, Timestamp> page_failure_times;
 
   NodeId GetSelfId() const { return membership.GetSelf().identity.id; }
   bool IsNodeLive(NodeId node_id) const { return membership.FindNode(node_id) != nullptr; }

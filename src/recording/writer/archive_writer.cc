@@ -13,6 +13,8 @@ namespace {
 constexpr size_t kMaxPageBytes = 256 << 10;
 // Below the metadata store's limit of 128 conditions.
 constexpr size_t kMaxErasedKeyCount = 100;
+// For one page. The next page avoids the nodes that have failed.
+constexpr int kMaxCopyAttemptCount = 4;
 
 // Returns parts of about equal size, and at least one.
 std::vector<ArchivePage> SplitPage(ArchivePage page) {
@@ -28,42 +30,97 @@ std::vector<ArchivePage> SplitPage(ArchivePage page) {
   return parts;
 }
 
+void AddRecordWrite(const StoredRecording& stored, MetadataTransaction& transaction) {
+  transaction.conditions.push_back({GetRecordKey(stored.id), stored.revision});
+  transaction.writes.push_back({GetRecordKey(stored.id), EncodeRecord(stored.record)});
+}
+
+// Fails instead of selecting a node that has just failed, where each attempt would leave another record.
+Result<std::vector<NodeIdentity>> SelectPageReplicas(RecordingContext& context, const StoredRecording& page) {
+  ReplicaSelector selector(page.id);
+  for (const auto& [node, time] : context.page_failure_times) selector.ReportFailure(node, time);
+  const std::vector<NodeId> current_nodes(page.record.storage_nodes.begin(), page.record.storage_nodes.end());
+  std::vector<NodeIdentity> replicas =
+      selector.SelectReplicas(context.membership.GetLiveNodes(), current_nodes, context.scheduler.GetNow());
+  std::erase_if(context.page_failure_times,
+                [&](const auto& failure) { return !selector.HasFailed(failure.first); });
+  if (replicas.empty()) return Error{ErrorCode::kUnavailable, "fewer than three nodes are live"};
+  for (const NodeIdentity& replica : replicas) {
+    if (selector.HasFailed(replica)) {
+      return Error{ErrorCode::kUnavailable,
+                   fmt::format("node_id={} did not store an archive page, and no other node can replace it",
+                               ToInteger(replica.id))};
+    }
+  }
+  return replicas;
+}
+
+// Follows each attempt to put a page into use. After a failure it deletes the page, unless the record's
+// revision shows that the transaction was applied after all. The replicas then read the record, to learn the
+// outcome and which nodes to watch.
+Task<bool> FinishPage(RecordingContext& context, StoredRecording page, bool is_in_use) {
+  if (!is_in_use) {
+    page.record.stop_time = page.record.start_time;
+    page.record.MarkDeleted(context.scheduler.GetWallTime());
+    MetadataTransaction transaction;
+    AddRecordWrite(page, transaction);
+    std::ignore = co_await CommitTransaction(context, transaction);
+  }
+  context.messenger.SendToMany(page.record.storage_nodes, CheckRecordingMessage{page.id});
+  co_return true;
+}
+
+// Replaces each replica that fails. The stored record names a node before that node gets a copy.
+Task<Result<std::vector<NodeIdentity>>> CopyPage(RecordingContext& context, StoredRecording& stored,
+                                                 LedgerId ledger_id, Segment segment) {
+  std::set<NodeIdentity> written_nodes;
+  for (int attempt_count = 0; attempt_count < kMaxCopyAttemptCount; ++attempt_count) {
+    const Result<std::vector<NodeIdentity>> replicas = SelectPageReplicas(context, stored);
+    if (!replicas) co_return replicas;
+    for (const NodeIdentity& replica : *replicas) stored.record.storage_nodes.insert(replica.id);
+    MetadataTransaction transaction;
+    AddRecordWrite(stored, transaction);
+    const Result<Revision> revision = co_await CommitTransaction(context, transaction);
+    if (!revision) co_return revision.GetError();
+    stored.revision = *revision;
+    std::vector<NodeIdentity> targets = *replicas;
+    std::erase_if(targets, [&](const NodeIdentity& node) { return !written_nodes.insert(node).second; });
+    const std::vector<NodeIdentity> failed_nodes = co_await CopySegment(context, ledger_id, segment, targets);
+    if (failed_nodes.empty()) co_return replicas;
+    for (const NodeIdentity& node : failed_nodes) {
+      written_nodes.erase(node);
+      context.page_failure_times[node] = context.scheduler.GetNow();
+    }
+  }
+  co_return Error{ErrorCode::kUnavailable,
+                  fmt::format("no three nodes stored archive page_id={} in {} attempts", stored.id,
+                              kMaxCopyAttemptCount)};
+}
+
 // Returns the record that puts the page into use, with the revision that it replaces. Until then the stored
 // record is that of a retired page, so the files of an interrupted attempt expire.
 Task<Result<StoredRecording>> StorePage(RecordingContext& context, ArchivePage page) {
   const WallTime now = context.scheduler.GetWallTime();
   StoredRecording stored{CreateRecordingId(CallId(kArchiveCallId), now, context.scheduler.GenerateRandom()),
                          {.start_time = now, .stop_time = now}};
-  const std::vector<NodeIdentity> replicas = ReplicaSelector(stored.id).SelectReplicas(
-      context.membership.GetLiveNodes(), {}, context.scheduler.GetNow());
-  if (replicas.empty()) co_return Error{ErrorCode::kUnavailable, "fewer than three nodes are live"};
-  for (const NodeIdentity& replica : replicas) stored.record.storage_nodes.insert(replica.id);
-  MetadataTransaction transaction;
-  transaction.conditions = {{GetRecordKey(stored.id)}};
-  transaction.writes = {{GetRecordKey(stored.id), EncodeRecord(stored.record)}};
-  const Result<Revision> revision = co_await CommitTransaction(context, transaction);
-  if (!revision) co_return revision.GetError();
-  stored.revision = *revision;
-
-  stored.record.stop_time.reset();
-  stored.record.ledgers.push_back({.state = LedgerState::kFinished, .open_time = now});
-  stored.record.ledgers[0].SealSegments(1, replicas);
-  const LedgerId ledger_id = stored.record.GetLedgerId(stored.id, 0);
+  RecordingRecord record{.start_time = now};
+  record.ledgers.push_back({.state = LedgerState::kFinished, .open_time = now});
+  const LedgerId ledger_id = record.GetLedgerId(stored.id, 0);
   const Segment segment = EncodePage(page);
-  const std::vector<NodeIdentity> failed_nodes = co_await CopySegment(context, ledger_id, segment, replicas);
-  if (failed_nodes.empty()) co_return stored;
-  co_return Error{ErrorCode::kUnavailable, fmt::format("node_id={} did not store archive page_id={}",
-                                                       ToInteger(failed_nodes[0].id), stored.id)};
+  const Result<std::vector<NodeIdentity>> replicas = co_await CopyPage(context, stored, ledger_id, segment);
+  if (!replicas) {
+    if (stored.revision != 0) co_await FinishPage(context, stored, /*is_in_use=*/false);
+    co_return replicas.GetError();
+  }
+  record.storage_nodes = stored.record.storage_nodes;
+  record.ledgers[0].SealSegments(1, *replicas);
+  stored.record = std::move(record);
+  co_return stored;
 }
 
-void AddRecordWrite(const StoredRecording& stored, MetadataTransaction& transaction) {
-  transaction.conditions.push_back({GetRecordKey(stored.id), stored.revision});
-  transaction.writes.push_back({GetRecordKey(stored.id), EncodeRecord(stored.record)});
-}
-
-}  // namespace
-
-Task<Status> ReplacePage(RecordingContext& context, PageReference reference, ArchivePage content) {
+// Adds each page that it stores to `new_pages`.
+Task<Status> CommitReplacement(RecordingContext& context, PageReference reference, ArchivePage content,
+                               std::vector<StoredRecording>& new_pages) {
   MetadataTransaction transaction;
   transaction.conditions = {reference.GetCondition()};
   std::vector<ArchivePage> parts;
@@ -72,7 +129,6 @@ Task<Status> ReplacePage(RecordingContext& context, PageReference reference, Arc
   } else {
     parts = SplitPage(std::move(content));
   }
-  std::vector<StoredRecording> new_pages;
   for (const ArchivePage& part : parts) {
     const Result<StoredRecording> page = co_await StorePage(context, part);
     if (!page) co_return page.GetError();
@@ -88,11 +144,17 @@ Task<Status> ReplacePage(RecordingContext& context, PageReference reference, Arc
     AddRecordWrite(*old_page, transaction);
   }
   const Result<Revision> revision = co_await CommitTransaction(context, transaction);
-  // The replicas learn which nodes to watch. A transaction that failed may have been applied too.
-  for (const StoredRecording& page : new_pages)
-    context.messenger.SendToMany(page.record.storage_nodes, CheckRecordingMessage{page.id});
   if (!revision) co_return revision.GetError();
   co_return kOk;
+}
+
+}  // namespace
+
+Task<Status> ReplacePage(RecordingContext& context, PageReference reference, ArchivePage content) {
+  std::vector<StoredRecording> new_pages;
+  const Status status = co_await CommitReplacement(context, reference, content, new_pages);
+  for (const StoredRecording& page : new_pages) co_await FinishPage(context, page, status.IsOk());
+  co_return status;
 }
 
 Task<Status> EraseRecordKeys(RecordingContext& context, std::vector<StoredRecording> recordings,
@@ -132,9 +194,7 @@ Task<Result<Revision>> ExchangePages(RecordingContext& context, std::string inde
     AddRecordWrite(new_page.emplace(*page), transaction);
   }
   const Result<Revision> revision = co_await CommitTransaction(context, transaction);
-  // The replicas read the record, so they also learn the outcome of a transaction that has failed.
-  if (new_page)
-    context.messenger.SendToMany(new_page->record.storage_nodes, CheckRecordingMessage{new_page->id});
+  if (new_page) co_await FinishPage(context, *new_page, revision.IsOk());
   co_return revision;
 }
 
