@@ -19,6 +19,10 @@ class H264ParameterSets {
   }
   // Returns null if the PPS or its SPS is unknown.
   const H264SequenceParameters* FindSequence(int picture_set_id) const;
+  // `FindSequence` must have found the PPS.
+  const H264PictureParameters& GetPictureParameters(int picture_set_id) const {
+    return picture_sets_.at(picture_set_id).parameters;
+  }
   // Returns, in Annex B format, the sets that a picture with this PPS must be preceded by, if any of them is
   // not among the sets that were added since the last call. A keyframe needs its SPS and all PPSs of that;
   // another picture needs those that no picture has carried yet. `FindSequence` must have found the PPS.

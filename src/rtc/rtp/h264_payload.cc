@@ -10,7 +10,6 @@ constexpr uint8_t kPriorityMask = 0x60;
 // In pictures. A sender with periodic IDR pictures needs no other random access points; x264's default is
 // 250.
 constexpr uint64_t kMaxIdrInterval = 600;
-constexpr uint8_t kReferenceMask = 0x60;  // nal_ref_idc
 constexpr uint8_t kFragmentStartBit = 0x80;
 constexpr uint8_t kFragmentEndBit = 0x40;
 constexpr size_t kFragmentHeaderSize = 2;
@@ -163,13 +162,15 @@ bool H264Depacketizer::AppendPayload(ByteView payload, const PayloadDescriptor& 
 }
 
 // H.264, section 7.4.3.
-bool H264Depacketizer::DetectFrameNumGap(ByteView slice_unit, const H264SequenceParameters& sequence) {
+bool H264Depacketizer::DetectFrameNumGap(ByteView slice_unit, const H264SequenceParameters& sequence,
+                                         const H264PictureParameters& picture) {
   constexpr int kMaxScore = 12;
   constexpr int kGapPenalty = 4;
   const std::optional<int> frame_num = ParseH264FrameNum(slice_unit, sequence);
   const std::optional<int> previous = std::exchange(reference_frame_num_, frame_num);
   if (!frame_num) return false;
-  if ((slice_unit[0] & kReferenceMask) == 0) reference_frame_num_ = *frame_num - 1;
+  if ((slice_unit[0] & kH264ReferenceMask) == 0) reference_frame_num_ = *frame_num - 1;
+  if (HasH264ReferenceReset(slice_unit, sequence, picture)) reference_frame_num_ = 0;
   if (!previous) return false;
   // The second field of a frame repeats its number.
   const bool has_gap = ((*frame_num - *previous) & ((1 << sequence.frame_num_bit_count) - 1)) > 1;
@@ -200,7 +201,7 @@ FrameStatus H264Depacketizer::FinishFrame(Frame& frame) {
       if (!slice) first_slice_unit = unit;
       const H264SliceHeader header = ParseH264SliceHeader(unit).value_or(H264SliceHeader());
       if (!slice) slice = header;
-      is_intra_reference &= header.is_intra && (unit[0] & kReferenceMask) != 0;
+      is_intra_reference &= header.is_intra && (unit[0] & kH264ReferenceMask) != 0;
       is_instant_refresh |= type == H264UnitType::kIdrSlice;
       if (slice->is_bidirectional) frame.profile = StreamProfile::kDecodeOnly;
     }
@@ -213,7 +214,8 @@ FrameStatus H264Depacketizer::FinishFrame(Frame& frame) {
     return slice ? FrameStatus::kMalformed : FrameStatus::kNoPicture;
   }
   if (is_instant_refresh) reference_frame_num_.reset();
-  is_reference_missing_ = DetectFrameNumGap(first_slice_unit, *sequence);
+  is_reference_missing_ = DetectFrameNumGap(first_slice_unit, *sequence,
+                                            parameter_sets_.GetPictureParameters(slice->picture_set_id));
   if (is_instant_refresh) picture_count_since_idr_ = 0;
   const bool has_recent_idr = picture_count_since_idr_ && ++*picture_count_since_idr_ <= kMaxIdrInterval;
   // Later pictures can refer to one before an intra picture, unless there is only one reference frame or the

@@ -36,7 +36,8 @@ class H264Depacketizer : public Depacketizer {
 
  private:
   // Returns true if the frame_num of the picture's first slice shows that a reference picture is missing.
-  bool DetectFrameNumGap(ByteView slice_unit, const H264SequenceParameters& sequence);
+  bool DetectFrameNumGap(ByteView slice_unit, const H264SequenceParameters& sequence,
+                         const H264PictureParameters& picture);
 
   std::optional<int> reference_frame_num_;  // Of the last reference picture.
   // Positive while the pictures' frame_num is mostly consecutive. That of an encrypted slice is random.

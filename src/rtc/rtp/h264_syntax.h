@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <optional>
 
 #include "base/bytes.h"
@@ -22,6 +23,7 @@ enum class H264UnitType : uint8_t {
 };
 
 inline constexpr uint8_t kH264UnitTypeMask = 0x1f;
+inline constexpr uint8_t kH264ReferenceMask = 0x60;  // nal_ref_idc
 
 constexpr H264UnitType GetH264UnitType(uint8_t header) {
   return static_cast<H264UnitType>(header & kH264UnitTypeMask);
@@ -49,11 +51,21 @@ struct H264SequenceParameters {
   StreamProfile profile = StreamProfile::kBaseline;
   int frame_num_bit_count = 4;
   bool has_multiple_reference_frames = false;
+  bool has_separate_planes = false;
+  bool has_chroma = true;
+  bool has_fields = false;
+  // A slice header has pic_order_cnt_lsb, delta_pic_order_cnt or neither.
+  int order_bit_count = 0;
+  bool has_order_deltas = false;
 };
 
 struct H264PictureParameters {
   int id = 0;
   int sequence_set_id = 0;
+  bool has_bottom_field_order = false;
+  std::array<int64_t, 2> reference_counts{};  // By list.
+  std::array<bool, 2> has_weight_tables{};    // In P slices, and in B slices.
+  bool has_redundant_count = false;
 };
 
 struct H264SliceHeader {
@@ -68,6 +80,9 @@ std::optional<PictureSize> ParseH264PictureSize(ByteView unit);
 std::optional<H264PictureParameters> ParseH264PictureParameters(ByteView unit);
 std::optional<H264SliceHeader> ParseH264SliceHeader(ByteView unit);
 std::optional<int> ParseH264FrameNum(ByteView slice_unit, const H264SequenceParameters& sequence);
+// Returns true if the slice has memory_management_control_operation 5, after which frame_num restarts.
+bool HasH264ReferenceReset(ByteView slice_unit, const H264SequenceParameters& sequence,
+                           const H264PictureParameters& picture);
 // Returns true if an SEI unit has a recovery point message (section D.2.8).
 bool HasH264RecoveryPoint(ByteView unit);
 
