@@ -23,14 +23,15 @@ thread_local std::optional<uint8_t> poison_byte;
 class SmallH264Decoder : public ImageDecoder {
  public:
   explicit SmallH264Decoder(InstructionSet instruction_set)
-      : decoder_(instruction_set, [](const h264::SequenceParameters& sequence) -> Result<PaddedPicture> {
+      : decoder_(instruction_set, [this](const h264::SequenceParameters& sequence) -> Result<PaddedPicture> {
           if (sequence.column_count * sequence.row_count > kMaxMacroblockCount)
             return Error{ErrorCode::kResourceExhausted, "the picture exceeds kMaxMacroblockCount"};
           ImagePool pool;
-          return AcquirePicture(pool, sequence.column_count, sequence.row_count);
+          return AcquirePicture(pool, GetBudget(), sequence.column_count, sequence.row_count);
         }) {}
 
-  Result<ImagePointer> DecodeFrame(ByteView payload) override {
+ protected:
+  Result<ImagePointer> DecodePayload(ByteView payload) override {
     const Result<h264::StreamDecoder::Output> output = decoder_.DecodeAccessUnit(payload);
     if (!output) return output.GetError();
     return output->picture.storage ? CreateImage(output->picture, output->sequence.visible_area) : nullptr;

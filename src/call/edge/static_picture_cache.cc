@@ -49,7 +49,8 @@ std::optional<Result<Frame>> StaticPictureCache::PollStillPicture(WorkerPool& wo
     promise_ = std::make_shared<std::promise<Result<Frame>>>();
     still_picture_ = promise_->get_future();
     worker_pool.SubmitWork(
-        {.work = [promise = promise_, frames = frames_] { promise->set_value(EncodeStillPicture(frames)); }});
+        {.work = [promise = promise_, frames = frames_] { promise->set_value(EncodeStillPicture(frames)); },
+         .is_background = true});
     return std::nullopt;
   }
   is_still_picture_due_ = false;

@@ -42,6 +42,16 @@ struct ParameterSets {
   std::map<int, PictureParameters> pictures;
 };
 
+// Table 7-9.
+enum MarkingOperation {
+  kRemoveShortTerm = 1,
+  kRemoveLongTerm,
+  kConvert,
+  kLimitLongTerm,
+  kRemoveAll,
+  kMarkCurrent
+};
+
 // A modification of the reference list (section 7.3.3.1), or a marking operation (section 7.3.3.3).
 struct ReferenceOperation {
   int kind = 0;

@@ -7,16 +7,8 @@
 namespace ronde::h264 {
 namespace {
 
-// Tables 7-7 and 7-9.
+// Table 7-7.
 enum ListModification { kSubtract, kAdd, kLongTerm };
-enum MarkingOperation {
-  kRemoveShortTerm = 1,
-  kRemoveLongTerm,
-  kConvert,
-  kLimitLongTerm,
-  kRemoveAll,
-  kMarkCurrent
-};
 
 int WrapFrameNum(const SliceHeader& header, int value) {
   return value & ((1 << header.sequence.frame_num_bit_count) - 1);
@@ -95,21 +87,19 @@ void ReferenceBuffer::ApplyOperation(const SliceHeader& header, const ReferenceO
   }
 }
 
-Status ReferenceBuffer::FinishPicture(const SliceHeader& header, PaddedPicture picture) {
-  if (!header.is_reference) return kOk;
+void ReferenceBuffer::FinishPicture(const SliceHeader& header, PaddedPicture picture) {
+  if (!header.is_reference) return;
   previous_frame_num_ = header.frame_num;
   Entry current{std::move(picture), header.is_long_term_idr, header.is_long_term_idr ? 0 : header.frame_num};
   if (header.marking_operations) {
     for (const ReferenceOperation& operation : *header.marking_operations)
       ApplyOperation(header, operation, current);
-  } else {
-    SlideWindow(header);
   }
+  // After marking operations, only an invalid stream lacks room. libavcodec then also removes a picture.
+  SlideWindow(header);
+  if (std::ssize(entries_) >= header.sequence.max_reference_count)
+    entries_.erase(std::ranges::min_element(entries_, {}, &Entry::number));
   entries_.push_back(std::move(current));
-  if (std::ssize(entries_) <= header.sequence.max_reference_count) return kOk;
-  return Error{ErrorCode::kDataCorrupted,
-               fmt::format("the H.264 stream keeps more than max_num_ref_frames={} pictures",
-                           header.sequence.max_reference_count)};
 }
 
 }  // namespace ronde::h264

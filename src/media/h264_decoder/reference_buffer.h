@@ -21,7 +21,7 @@ class ReferenceBuffer {
   // Call with the first slice of each picture. The frames of a gap in frame_num repeat the newest reference.
   void StartPicture(const SliceHeader& header);
   Result<ReferenceList> CreateList(const SliceHeader& header) const;
-  Status FinishPicture(const SliceHeader& header, PaddedPicture picture);
+  void FinishPicture(const SliceHeader& header, PaddedPicture picture);
 
  private:
   struct Entry {

@@ -18,11 +18,11 @@ class ReferenceBufferTest : public testing::Test {
   }
 
   // The picture's stride identifies it.
-  Status AddPicture(int frame_num, std::optional<std::vector<ReferenceOperation>> operations = std::nullopt) {
+  void AddPicture(int frame_num, std::optional<std::vector<ReferenceOperation>> operations = std::nullopt) {
     SliceHeader header = CreateHeader(frame_num);
     header.marking_operations = std::move(operations);
     buffer.StartPicture(header);
-    return buffer.FinishPicture(header, {{.luma_stride = frame_num}, std::make_shared<int>()});
+    buffer.FinishPicture(header, {{.luma_stride = frame_num}, std::make_shared<int>()});
   }
 
   std::vector<ptrdiff_t> ListPictures(int frame_num, std::vector<ReferenceOperation> modifications = {}) {
@@ -40,33 +40,37 @@ class ReferenceBufferTest : public testing::Test {
 };
 
 TEST_F(ReferenceBufferTest, ListsTheNewestFirstAndAppliesModificationsAcrossTheWrapAround) {
-  for (int frame_num = 0; frame_num <= 16; ++frame_num) ASSERT_TRUE(AddPicture(frame_num));
+  for (int frame_num = 0; frame_num <= 16; ++frame_num) AddPicture(frame_num);
   EXPECT_THAT(ListPictures(17), ElementsAre(16, 15, 14));
   EXPECT_THAT(ListPictures(17, {{0, 2}, {1, 1}}), ElementsAre(14, 16, 15));
   EXPECT_THAT(ListPictures(17, {{0, 3}}), testing::IsEmpty());
 }
 
 TEST_F(ReferenceBufferTest, KeepsALongTermPictureUntilItsIndexIsReusedOrRemoved) {
-  ASSERT_TRUE(AddPicture(0));
-  ASSERT_TRUE(AddPicture(1, {{{.kind = 3, .value = 0, .long_term_index = 1}}}));
-  for (const int frame_num : {2, 3, 4}) ASSERT_TRUE(AddPicture(frame_num));
+  AddPicture(0);
+  AddPicture(1, {{{.kind = 3, .value = 0, .long_term_index = 1}}});
+  for (const int frame_num : {2, 3, 4}) AddPicture(frame_num);
   EXPECT_THAT(ListPictures(5), ElementsAre(4, 3, 0));
   EXPECT_THAT(ListPictures(5, {{2, 1}}), ElementsAre(0, 4, 3));
-  ASSERT_TRUE(AddPicture(5, {{{.kind = 6, .long_term_index = 1}}}));
+  AddPicture(5, {{{.kind = 6, .long_term_index = 1}}});
   EXPECT_THAT(ListPictures(6), ElementsAre(4, 3, 5));
-  ASSERT_TRUE(AddPicture(6, {{{.kind = 2, .value = 1}, {.kind = 1, .value = 1}}}));
+  AddPicture(6, {{{.kind = 2, .value = 1}, {.kind = 1, .value = 1}}});
   EXPECT_THAT(ListPictures(7), ElementsAre(6, 3));
 }
 
 TEST_F(ReferenceBufferTest, FillsAGapWithTheNewestPicture) {
-  for (const int frame_num : {0, 1}) ASSERT_TRUE(AddPicture(frame_num));
+  for (const int frame_num : {0, 1}) AddPicture(frame_num);
   EXPECT_THAT(ListPictures(3), ElementsAre(1, 1, 0));
 }
 
-TEST_F(ReferenceBufferTest, RefusesMorePicturesThanTheSequenceDeclares) {
-  for (const int frame_num : {0, 1, 2}) ASSERT_TRUE(AddPicture(frame_num));
-  EXPECT_THAT(AddPicture(3, std::vector<ReferenceOperation>()).GetError().message,
-              testing::HasSubstr("max_num_ref_frames=3"));
+TEST_F(ReferenceBufferTest, KeepsNoMorePicturesThanTheSequenceDeclares) {
+  for (const int frame_num : {0, 1, 2}) AddPicture(frame_num);
+  AddPicture(3, std::vector<ReferenceOperation>());
+  EXPECT_THAT(ListPictures(4), ElementsAre(3, 2, 1));
+  EXPECT_THAT(ListPictures(4, {{0, 3}}), testing::IsEmpty());
+  for (const int frame_num : {4, 5, 6, 7})
+    AddPicture(frame_num, {{{.kind = 6, .long_term_index = frame_num}}});
+  EXPECT_THAT(ListPictures(8), ElementsAre(5, 6, 7));
 }
 
 }  // namespace

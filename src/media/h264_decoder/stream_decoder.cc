@@ -20,6 +20,12 @@ size_t FindMarker(ByteView bytes, uint8_t value) {
 
 Error CreateError(std::string message) { return {ErrorCode::kDataCorrupted, std::move(message)}; }
 
+// Such a picture follows all earlier ones, and the order of later ones counts from zero (section 8.2.1).
+bool ResetsReferences(const SliceHeader& header) {
+  return header.marking_operations &&
+         std::ranges::count(*header.marking_operations, kRemoveAll, &ReferenceOperation::kind) > 0;
+}
+
 bool HasSameBuffers(const SequenceParameters& first, const SequenceParameters& second) {
   return first.column_count == second.column_count && first.row_count == second.row_count &&
          first.max_reference_count == second.max_reference_count;
@@ -55,7 +61,8 @@ Status StreamDecoder::StartPicture(const SliceHeader& header) {
     if (!first_slice_ || !HasSameBuffers(header.sequence, first_slice_->sequence))
       return CreateError("the H.264 stream has no IDR picture of this size");
     const int bit_count = header.sequence.order_bit_count;
-    if (bit_count > 0 && ((header.order_count - first_slice_->order_count) >> (bit_count - 1) & 1) != 0) {
+    if (bit_count > 0 && !ResetsReferences(header) &&
+        ((header.order_count - first_slice_->order_count) >> (bit_count - 1) & 1) != 0) {
       return CreateError(fmt::format("H.264 pic_order_cnt_lsb={} precedes that of the previous picture, {}",
                                      header.order_count, first_slice_->order_count));
     }
@@ -65,6 +72,7 @@ Status StreamDecoder::StartPicture(const SliceHeader& header) {
   if (!picture) return picture.GetError();
   picture_ = *std::move(picture);
   first_slice_ = header;
+  if (ResetsReferences(header)) first_slice_->order_count = 0;
   slice_decoder_.StartPicture(header.sequence, picture_.planes);
   return kOk;
 }
@@ -89,7 +97,8 @@ Status StreamDecoder::DecodeSlice(ByteView unit, Output& output) {
   const SequenceParameters& sequence = first_slice_->sequence;
   if (slice_decoder_.GetNextIndex() < sequence.column_count * sequence.row_count) return kOk;
   output = {std::exchange(picture_, {}), sequence};
-  return references_.FinishPicture(*first_slice_, output.picture);
+  references_.FinishPicture(*first_slice_, output.picture);
+  return kOk;
 }
 
 Status StreamDecoder::DecodeUnit(ByteView unit, Output& output) {

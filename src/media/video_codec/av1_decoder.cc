@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cstdlib>
 #include <cstring>
 
 #include "media/video_codec/image_decoder.h"
@@ -9,6 +10,42 @@
 
 namespace ronde {
 namespace {
+
+struct PictureBuffer {
+  std::shared_ptr<const void> reservation;
+  std::unique_ptr<uint8_t, decltype(&std::free)> samples;
+};
+
+// Follows the contract in dav1d/picture.h.
+int AllocatePicture(Dav1dPicture* picture, void* budget) {
+  const Dav1dPictureParameters& parameters = picture->p;
+  const int64_t width = (parameters.w + 127) & ~127;
+  const int64_t height = (parameters.h + 127) & ~127;
+  const int64_t row_size = width * (parameters.bpc > 8 ? 2 : 1);
+  const bool has_chroma = parameters.layout != DAV1D_PIXEL_LAYOUT_I400;
+  // The addition keeps the rows of a column out of one cache set.
+  picture->stride[0] = row_size + DAV1D_PICTURE_ALIGNMENT;
+  picture->stride[1] =
+      has_chroma ? row_size / (parameters.layout == DAV1D_PIXEL_LAYOUT_I444 ? 1 : 2) + DAV1D_PICTURE_ALIGNMENT
+                 : 0;
+  const int64_t luma_size = picture->stride[0] * height;
+  const int64_t chroma_size =
+      picture->stride[1] * height / (parameters.layout == DAV1D_PIXEL_LAYOUT_I420 ? 2 : 1);
+  const int64_t size = luma_size + 2 * chroma_size + DAV1D_PICTURE_ALIGNMENT;
+  auto reservation = static_cast<PictureBudget*>(budget)->ReservePicture(size, width * height);
+  auto* samples =
+      static_cast<uint8_t*>(reservation ? std::aligned_alloc(DAV1D_PICTURE_ALIGNMENT, size) : nullptr);
+  if (samples == nullptr) return DAV1D_ERR(ENOMEM);
+  picture->data[0] = samples;
+  picture->data[1] = has_chroma ? samples + luma_size : nullptr;
+  picture->data[2] = has_chroma ? samples + luma_size + chroma_size : nullptr;
+  picture->allocator_data = new PictureBuffer{std::move(reservation), {samples, &std::free}};
+  return 0;
+}
+
+void ReleasePicture(Dav1dPicture* picture, void* /*budget*/) {
+  delete static_cast<PictureBuffer*>(picture->allocator_data);
+}
 
 class Av1Decoder : public ImageDecoder {
  public:
@@ -21,6 +58,7 @@ class Av1Decoder : public ImageDecoder {
     settings.all_layers = 1;
     settings.frame_size_limit = kMaxDecodedPixelCount;
     settings.logger.callback = nullptr;
+    settings.allocator = {&GetBudget(), AllocatePicture, ReleasePicture};
     RONDE_CHECK(dav1d_open(&context_, &settings) == 0);
   }
   ~Av1Decoder() override {
@@ -28,7 +66,8 @@ class Av1Decoder : public ImageDecoder {
     dav1d_close(&context_);
   }
 
-  Result<ImagePointer> DecodeFrame(ByteView payload) override {
+ protected:
+  Result<ImagePointer> DecodePayload(ByteView payload) override {
     dav1d_picture_unref(&picture_);
     if (const int status = payload.empty() ? DAV1D_ERR(EINVAL) : DecodeTemporalUnit(payload); status != 0) {
       return Error{ErrorCode::kDataCorrupted,

@@ -2,15 +2,23 @@
 
 #include "media/simd/padded_picture.h"
 #include "media/video_codec/image_pool.h"
+#include "media/video_codec/picture_budget.h"
 
 namespace ronde {
 
 // The sizes are in macroblocks. The samples are uninitialized.
-inline PaddedPicture AcquirePicture(ImagePool& pool, int column_count, int row_count) {
-  ImagePointer image =
-      pool.AcquireImage(kFilterMargin + 16 * column_count, 16 * (row_count + kFilterBandSize + 1));
-  const auto [width, height, planes, strides] = image->GetView().Crop({kFilterMargin, 16, 0, 0});
-  return {{planes[0], planes[1], planes[2], strides[0], strides[1]}, std::move(image)};
+inline Result<PaddedPicture> AcquirePicture(ImagePool& pool, PictureBudget& budget, int column_count,
+                                            int row_count) {
+  const int width = kFilterMargin + 16 * column_count;
+  const int height = 16 * (row_count + kFilterBandSize + 1);
+  std::shared_ptr<const void> reservation =
+      budget.ReservePicture(int64_t{width} * height * 3 / 2, int64_t{256} * column_count * row_count);
+  if (!reservation) return budget.GetStatus().GetError();
+  ImagePointer image = pool.AcquireImage(width, height);
+  const ImageView view = image->GetView().Crop({kFilterMargin, 16, 0, 0});
+  return PaddedPicture{{view.planes[0], view.planes[1], view.planes[2], view.strides[0], view.strides[1]},
+                       std::make_shared<std::pair<std::shared_ptr<const void>, ImagePointer>>(
+                           std::move(reservation), std::move(image))};
 }
 
 inline ImagePointer CreateImage(const PaddedPicture& picture, const Rectangle& area,

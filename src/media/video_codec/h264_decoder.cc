@@ -14,10 +14,11 @@ class BaselineDecoder : public ImageDecoder {
           if (const Status status = CheckImageSize(16 * sequence.column_count, 16 * sequence.row_count);
               !status)
             return status.GetError();
-          return AcquirePicture(pool_, sequence.column_count, sequence.row_count);
+          return AcquirePicture(pool_, GetBudget(), sequence.column_count, sequence.row_count);
         }) {}
 
-  Result<ImagePointer> DecodeFrame(ByteView payload) override {
+ protected:
+  Result<ImagePointer> DecodePayload(ByteView payload) override {
     const Result<h264::StreamDecoder::Output> output = decoder_.DecodeAccessUnit(payload);
     if (!output) {
       return Error{output.GetError().code, fmt::format("cannot decode payload_size={}: {}", payload.size(),
@@ -42,15 +43,24 @@ class H264Decoder : public ImageDecoder {
   explicit H264Decoder(InstructionSet instruction_set)
       : decoder_(CreateBaselineH264Decoder(instruction_set)) {}
 
-  Result<ImagePointer> DecodeFrame(ByteView payload) override {
-    Result<ImagePointer> image = decoder_->DecodeFrame(payload);
-    if (image || uses_libavcodec_ || !HasSequenceParameters(payload)) return image;
+ protected:
+  Result<ImagePointer> DecodePayload(ByteView payload) override {
+    Result<ImagePointer> image = DelegateFrame(payload);
+    if (image || image.GetError().code == ErrorCode::kResourceExhausted || uses_libavcodec_ ||
+        !HasSequenceParameters(payload))
+      return image;
     uses_libavcodec_ = true;
     decoder_ = CreateLibavcodecDecoder(Codec::kH264);
-    return decoder_->DecodeFrame(payload);
+    return DelegateFrame(payload);
   }
 
  private:
+  Result<ImagePointer> DelegateFrame(ByteView payload) {
+    Result<ImagePointer> image = decoder_->DecodeFrame(payload);
+    GetBudget().AddPixels(decoder_->GetFramePixelCount());
+    return image;
+  }
+
   static bool HasSequenceParameters(ByteView payload) {
     while (!payload.empty()) {
       if (h264::GetNalUnitType(h264::TakeNalUnit(payload)) == h264::NalUnitType::kSequenceParameters)

@@ -11,6 +11,16 @@ Status CheckImageSize(int64_t width, int64_t height) {
                            kMaxDecodedDimension, kMaxDecodedPixelCount)};
 }
 
+Result<ImagePointer> ImageDecoder::DecodeFrame(ByteView payload) {
+  budget_.StartFrame();
+  Result<ImagePointer> image = DecodePayload(payload);
+  if (!budget_.GetStatus()) return budget_.GetStatus().GetError();
+  // A frame of VP9 or AV1 can show an earlier picture, which is copied.
+  if (image && *image && GetFramePixelCount() == 0)
+    budget_.AddPixels(int64_t{(*image)->GetView().width} * (*image)->GetView().height);
+  return image;
+}
+
 std::unique_ptr<ImageDecoder> CreateImageDecoder(Codec codec, InstructionSet instruction_set) {
   if (codec == Codec::kVp8) return CreateVp8Decoder(instruction_set);
   if (codec == Codec::kVp9) return CreateVp9Decoder();

@@ -6,12 +6,10 @@
 #include "media/model/frame.h"
 #include "media/simd/instruction_sets.h"
 #include "media/video_codec/image.h"
+#include "media/video_codec/picture_budget.h"
 
 namespace ronde {
 
-// The limit of the highest levels of H.264, VP9 and AV1, which covers 8K. A frame header can ask for far
-// more.
-inline constexpr int64_t kMaxDecodedPixelCount = 8192 * 4352;
 // libyuv scales in 16.16 fixed point, which overflows near 32,768.
 inline constexpr int kMaxDecodedDimension = 8192;
 
@@ -27,8 +25,18 @@ class ImageDecoder {
   virtual ~ImageDecoder() = default;
 
   // Returns the newest image in display order, or null if the frame completes none. After an error, continue
-  // with a new decoder and a keyframe.
-  virtual Result<ImagePointer> DecodeFrame(ByteView payload) = 0;
+  // with a new decoder and a keyframe. kResourceExhausted means that the stream exceeds a limit.
+  Result<ImagePointer> DecodeFrame(ByteView payload);
+  // Returns the pixels that the last frame has decoded, also if they were not shown.
+  int64_t GetFramePixelCount() const { return budget_.GetFramePixelCount(); }
+
+ protected:
+  // Reserves each picture from `GetBudget`.
+  virtual Result<ImagePointer> DecodePayload(ByteView payload) = 0;
+  PictureBudget& GetBudget() { return budget_; }
+
+ private:
+  PictureBudget budget_;
 };
 
 // `codec` is VP8 or H.264.

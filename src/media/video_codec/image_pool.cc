@@ -43,10 +43,13 @@ ImagePointer ImagePool::AcquireImage(int width, int height) {
   if (const std::lock_guard lock(free_list_->mutex); !free_list_->images.empty()) {
     image = std::move(free_list_->images.back());
     free_list_->images.pop_back();
+    // Images of earlier sizes would otherwise accumulate below those of the current one.
+    if (image->GetView().width != width || image->GetView().height != height) {
+      image.reset();
+      free_list_->images.clear();
+    }
   }
-  if (!image || image->GetView().width != width || image->GetView().height != height) {
-    image = std::make_unique<Image>(width, height);
-  }
+  if (!image) image = std::make_unique<Image>(width, height);
   return {image.release(), [free_list = free_list_](Image* released_image) {
             const std::lock_guard lock(free_list->mutex);
             free_list->images.emplace_back(released_image);

@@ -2,9 +2,11 @@
 
 extern "C" {
 #include <libavcodec/avcodec.h>
+#include <libavutil/imgutils.h>
 #include <libavutil/pixdesc.h>
 }
 
+#include <algorithm>
 #include <cstdio>
 
 #include "media/video_codec/image_decoder.h"
@@ -39,14 +41,34 @@ PixelFormat ReadPixelFormat(const AVFrame& frame) {
   return format;
 }
 
+// The frame's last buffer holds the reservation, so that it ends with the last reference to the picture.
+int AllocatePicture(AVCodecContext* context, AVFrame* frame, int flags) {
+  using Reservation = std::shared_ptr<const void>;
+  const int64_t pixel_count = int64_t{frame->width} * frame->height;
+  const int sample_size =
+      av_image_get_buffer_size(static_cast<AVPixelFormat>(frame->format), frame->width, frame->height, 1);
+  // The H.264 decoder keeps about 150 bytes of motion vectors for each macroblock.
+  const int64_t motion_size = context->codec_id == AV_CODEC_ID_H264 ? pixel_count * 150 / 256 : 0;
+  Reservation reservation = static_cast<PictureBudget*>(context->opaque)
+                                ->ReservePicture(std::max(sample_size, 0) + motion_size, pixel_count);
+  if (!reservation) return AVERROR(ENOMEM);
+  if (const int status = avcodec_default_get_buffer2(context, frame, flags); status < 0) return status;
+  AVBufferRef*& buffer = *std::ranges::find(frame->buf, nullptr);
+  buffer = av_buffer_create(
+      nullptr, 0, [](void* owner, uint8_t*) { delete static_cast<Reservation*>(owner); },
+      new Reservation(std::move(reservation)), 0);
+  RONDE_CHECK(buffer != nullptr);
+  return 0;
+}
+
 class LibavcodecDecoder : public ImageDecoder {
  public:
   explicit LibavcodecDecoder(AVCodecID codec_id)
       : context_(avcodec_alloc_context3(avcodec_find_decoder(codec_id))) {
     [[maybe_unused]] static const bool kHasLogger = (av_log_set_callback(StoreError), true);
     context_->max_pixels = kMaxDecodedPixelCount;
-    // A damaged frame is an error, and is not concealed.
-    context_->err_recognition = AV_EF_EXPLODE;
+    context_->opaque = &GetBudget();
+    context_->get_buffer2 = AllocatePicture;
     // Crops the left edge exactly.
     context_->flags |= AV_CODEC_FLAG_UNALIGNED;
     RONDE_CHECK(avcodec_open2(context_, nullptr, nullptr) == 0);
@@ -56,7 +78,8 @@ class LibavcodecDecoder : public ImageDecoder {
     avcodec_free_context(&context_);
   }
 
-  Result<ImagePointer> DecodeFrame(ByteView payload) override {
+ protected:
+  Result<ImagePointer> DecodePayload(ByteView payload) override {
     first_error = {};
     // The library copies the payload into a padded buffer.
     packet_->data = const_cast<uint8_t*>(payload.data());
@@ -68,6 +91,8 @@ class LibavcodecDecoder : public ImageDecoder {
       status = avcodec_receive_frame(context_, frame.get());
       if (status == 0) newest_frame = std::move(frame);
     }
+    // A picture with damaged slices is an error. AV_EF_EXPLODE would also refuse intact pictures, for an
+    // invalid SEI message or marking operation.
     if (status != AVERROR(EAGAIN) || (newest_frame && newest_frame->decode_error_flags != 0)) {
       const std::string_view cause = first_error.data();
       return Error{ErrorCode::kDataCorrupted,

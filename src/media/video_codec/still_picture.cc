@@ -24,6 +24,11 @@ Result<ImagePointer> DecodeLastImage(std::span<const FramePointer> frames) {
   for (const FramePointer& frame : frames) {
     const Result<ImagePointer> image = decoder->DecodeFrame(frame->payload);
     if (!image) return image.GetError();
+    // A hidden frame has no image whose size could be checked.
+    if (!*image && decoder->GetFramePixelCount() > 2 * kMaxPixelCount) {
+      return Error{ErrorCode::kInvalidArgument,
+                   fmt::format("a hidden frame has pixel_count={}", decoder->GetFramePixelCount())};
+    }
     if (!*image) continue;
     const ImageView& view = (*image)->GetView();
     if (std::min(view.width, view.height) < kMinDimension ||

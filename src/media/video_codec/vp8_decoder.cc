@@ -11,7 +11,8 @@ class Vp8Decoder : public ImageDecoder {
  public:
   explicit Vp8Decoder(InstructionSet instruction_set) : decoder_(instruction_set) {}
 
-  Result<ImagePointer> DecodeFrame(ByteView payload) override {
+ protected:
+  Result<ImagePointer> DecodePayload(ByteView payload) override {
     Result<ImagePointer> image = DecodePicture(payload);
     if (image) return image;
     // The references may no longer have the header's size.
@@ -27,7 +28,10 @@ class Vp8Decoder : public ImageDecoder {
     if (const Status status = CheckImageSize(header.width, header.height); !status) return status.GetError();
     if (header.is_keyframe) pictures_ = {};
     auto pictures = pictures_;
-    pictures[vp8::kCurrent] = AcquirePicture(pool_, header.GetColumnCount(), header.GetRowCount());
+    Result<PaddedPicture> picture =
+        AcquirePicture(pool_, GetBudget(), header.GetColumnCount(), header.GetRowCount());
+    if (!picture) return picture.GetError();
+    pictures[vp8::kCurrent] = *std::move(picture);
     std::array<PlanePointers, vp8::kReferenceCount> planes;
     std::ranges::transform(pictures, planes.begin(), &PaddedPicture::planes);
     if (const Status status = decoder_.DecodePicture(header, planes); !status) return status.GetError();

@@ -13,16 +13,25 @@ namespace {
 // Four bytes per pixel cover 10-bit 4:2:0 or 8-bit 4:4:4, and the borders.
 constexpr size_t kMaxFrameBufferSize = 4 * kMaxDecodedPixelCount;
 
+struct FrameBuffer {
+  std::shared_ptr<const void> reservation;
+  std::unique_ptr<uint8_t, decltype(&std::free)> samples;
+};
+
 // A VP9 frame can change the size without being a keyframe, so its limit applies to the allocation.
-int AllocateFrameBuffer(void* /*context*/, size_t size, vpx_codec_frame_buffer_t* buffer) {
+int AllocateFrameBuffer(void* budget, size_t size, vpx_codec_frame_buffer_t* buffer) {
   if (size > kMaxFrameBufferSize) return -1;
-  *buffer = {static_cast<uint8_t*>(std::calloc(size, 1)), size};
-  buffer->priv = buffer->data;
-  return buffer->data == nullptr ? -1 : 0;
+  const auto byte_count = static_cast<int64_t>(size);
+  // The pixels are those of 8-bit 4:2:0 in this size, borders included.
+  auto reservation = static_cast<PictureBudget*>(budget)->ReservePicture(byte_count, byte_count * 2 / 3);
+  auto* samples = static_cast<uint8_t*>(reservation ? std::calloc(size, 1) : nullptr);
+  if (samples == nullptr) return -1;
+  *buffer = {samples, size, new FrameBuffer{std::move(reservation), {samples, &std::free}}};
+  return 0;
 }
 
-int FreeFrameBuffer(void* /*context*/, vpx_codec_frame_buffer_t* buffer) {
-  std::free(std::exchange(buffer->priv, nullptr));
+int FreeFrameBuffer(void* /*budget*/, vpx_codec_frame_buffer_t* buffer) {
+  delete static_cast<FrameBuffer*>(std::exchange(buffer->priv, nullptr));
   return 0;
 }
 
@@ -30,11 +39,12 @@ class Vp9Decoder : public ImageDecoder {
  public:
   Vp9Decoder() {
     RONDE_CHECK(vpx_codec_dec_init(&context_, vpx_codec_vp9_dx(), nullptr, 0) == VPX_CODEC_OK);
-    vpx_codec_set_frame_buffer_functions(&context_, AllocateFrameBuffer, FreeFrameBuffer, nullptr);
+    vpx_codec_set_frame_buffer_functions(&context_, AllocateFrameBuffer, FreeFrameBuffer, &GetBudget());
   }
   ~Vp9Decoder() override { vpx_codec_destroy(&context_); }
 
-  Result<ImagePointer> DecodeFrame(ByteView payload) override {
+ protected:
+  Result<ImagePointer> DecodePayload(ByteView payload) override {
     vpx_codec_stream_info_t header{.sz = sizeof(header)};
     vpx_codec_peek_stream_info(vpx_codec_vp9_dx(), payload.data(), payload.size(), &header);
     if (const Status status = CheckImageSize(header.w, header.h); !status) return status.GetError();

@@ -19,8 +19,15 @@ constexpr size_t kMaxQueuedFrames = 30;
 // undecodable.
 constexpr TimeDelta kUndecodableTimeout = 2s;
 constexpr TimeDelta kDecodabilityCheckInterval = 500ms;
+// It covers 4K at 60 frames/s. The frames of a faster source wait, after a burst of this duration.
+constexpr int64_t kMaxPixelsPerSecond = 700'000'000;
+constexpr TimeDelta kMaxPixelBurst = 1s;
+// A source that exceeds a limit is not decoded for this long, which also reports it as undecodable.
+constexpr TimeDelta kSuspensionDuration = kUndecodableTimeout + 2 * kDecodabilityCheckInterval;
+// Above 4K with spatial layers. A larger frame would hold a worker thread for a composite's frame interval.
+constexpr int64_t kMaxForegroundPixelCount = 16'000'000;
 
-// Used only by the one work item in flight, which may outlive the SharedDecoder.
+// While a work item is in flight, only that item uses it. The item may outlive the SharedDecoder.
 class DecoderState {
  public:
   // Returns null if the frame shows no image.
@@ -33,18 +40,25 @@ class DecoderState {
       codec_ = frame.codec;
       decoder_ = CreateImageDecoder(codec_, instruction_set_);
     }
+    pixel_count_ = 0;
     if (!decoder_) return Error{ErrorCode::kDataCorrupted, "the decoder has no keyframe"};
     Result<ImagePointer> image = decoder_->DecodeFrame(frame.payload);
+    pixel_count_ = decoder_->GetFramePixelCount();
     if (!image) {
       decoder_.reset();
       // libavcodec accepts more deviations from the standards than Ronde's own decoders.
-      instruction_set_ = InstructionSet::kBaseline;
+      if (image.GetError().code != ErrorCode::kResourceExhausted)
+        instruction_set_ = InstructionSet::kBaseline;
     }
     if (!image || !*image || frame.rotation == 0) return image;
     return image_pool_.CopyImage((*image)->GetView(), frame.rotation, (*image)->GetProperties());
   }
 
+  // Of the last frame.
+  int64_t GetPixelCount() const { return pixel_count_; }
+
  private:
+  int64_t pixel_count_ = 0;
   Codec codec_{};
   InstructionSet instruction_set_ = DetectInstructionSet();
   uint32_t sequence_ = 0;
@@ -125,12 +139,18 @@ class SharedDecoder {
   }
 
   void QueueFrame(const FramePointer& frame) {
+    const Timestamp now = environment_.scheduler.GetNow();
     if (queue_.size() >=
         kMaxQueuedFrames + (!queue_.empty() && queue_.front()->is_replayed ? kMaxReplayedFrameCount : 0)) {
       environment_.counters.Increment("encoding_decoder_overflows");
       queue_.clear();
       needs_keyframe_ = true;
+      if (next_decode_time_ > now - kMaxPixelBurst / 2) {
+        SkipToKeyframe({ErrorCode::kResourceExhausted,
+                        fmt::format("the stream exceeds max_pixels_per_second={}", kMaxPixelsPerSecond)});
+      }
     }
+    if (now < suspension_end_time_) return;
     if (needs_keyframe_ && !frame->is_keyframe) return switcher_.RequestKeyframe();
     needs_keyframe_ = false;
     queue_.push_back(frame);
@@ -139,24 +159,31 @@ class SharedDecoder {
 
   void DecodeNextFrame() {
     if (is_decoding_ || queue_.empty()) return;
+    if (next_decode_time_ > environment_.scheduler.GetNow()) return pacing_timer_.StartAt(next_decode_time_);
     is_decoding_ = true;
     const FramePointer frame = std::move(queue_.front());
     queue_.pop_front();
     const auto image = std::make_shared<Result<ImagePointer>>(nullptr);
     environment_.worker_pool.SubmitWork(
         {.work = [state = state_, frame, image] { *image = state->DecodeFrame(*frame); },
-         .on_complete = guard_.Bind([this, frame, image] { CompleteFrame(frame, *image); })});
+         .on_complete = guard_.Bind([this, frame, image] { CompleteFrame(frame, *image); }),
+         .is_background = std::max(state_->GetPixelCount(), int64_t{frame->width} * frame->height) >
+                          kMaxForegroundPixelCount});
   }
 
   void CompleteFrame(const FramePointer& frame, const Result<ImagePointer>& image) {
     is_decoding_ = false;
+    next_decode_time_ = std::max(next_decode_time_, environment_.scheduler.GetNow() - kMaxPixelBurst) +
+                        TimeDelta(1s) * state_->GetPixelCount() / kMaxPixelsPerSecond;
     if (!image) SkipToKeyframe(image.GetError());
     DecodeNextFrame();
     if (!image || !*image) return;
     environment_.counters.Increment("encoding_frames_decoded");
     last_image_time_ = environment_.scheduler.GetNow();
-    first_error_.reset();
-    undecodable_time_.reset();
+    if (last_image_time_ >= suspension_end_time_) {
+      first_error_.reset();
+      undecodable_time_.reset();
+    }
     if (frame->is_outdated) return;
     newest_frame_ = frame;
     newest_image_ = *image;
@@ -168,6 +195,12 @@ class SharedDecoder {
     if (!first_error_) first_error_ = {environment_.scheduler.GetNow(), cause.message};
     if (!std::exchange(has_logged_error_, true)) {
       spdlog::warn("frame not decoded source={}: {}", source_.ToString(), cause.message);
+    }
+    if (cause.code == ErrorCode::kResourceExhausted) {
+      suspension_end_time_ = environment_.scheduler.GetNow() + kSuspensionDuration;
+      queue_.clear();
+      needs_keyframe_ = true;
+      return;
     }
     queue_.erase(queue_.begin(), std::ranges::find_if(queue_, &Frame::is_keyframe));
     if (!queue_.empty()) return;
@@ -192,6 +225,9 @@ class SharedDecoder {
   // Since the last image.
   std::optional<DecodeError> first_error_;
   std::optional<Timestamp> undecodable_time_;
+  Timestamp next_decode_time_ = Timestamp::min();
+  Timestamp suspension_end_time_ = Timestamp::min();
+  Timer pacing_timer_{environment_.scheduler, [this] { DecodeNextFrame(); }};
   Timer check_timer_;
   CallbackGuard guard_;
 };
