@@ -283,13 +283,14 @@ RecordingTimeline CreateTimeline(RecordingSummary summary, const RecordingRecord
   if (record.continued_id && record.video_start_time == record.start_time)
     builder.BeginGap(GapReason::kCellLost, ToCaptureTime(record.start_time));
   // A speaker's backlog can end after the stop.
-  CaptureTime end_time = ToCaptureTime(record.stop_time.value_or(now));
+  const CaptureTime stop_time = ToCaptureTime(record.stop_time.value_or(now));
+  CaptureTime end_time = stop_time;
   for (uint32_t number = 0; number < record.ledgers.size(); ++number) {
     const Ledger& ledger = record.ledgers[number];
     timeline.has_separate_audio |= ledger.has_separate_audio || ledger.IsTrack();
     if (ledger.IsTrack()) {
       const CaptureTime speech_end_time = AddTrackLedger(record, number, listings.at(number), now, timeline);
-      if (speech_end_time > end_time + kMaxRequestDelay) end_time = speech_end_time;
+      if (speech_end_time > stop_time + kMaxRequestDelay) end_time = std::max(end_time, speech_end_time);
     } else {
       builder.AppendLedger(ledger, listings.at(number));
     }

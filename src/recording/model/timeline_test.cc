@@ -46,6 +46,22 @@ TEST(TimelineTest, DoesNotMarkWaitForMeetingWithoutCameras) {
   EXPECT_TRUE(CreateTimeline({}, record, listings, WallTime(10s)).gaps.empty());
 }
 
+TEST(TimelineTest, EndsWithTheLatestSpeechOfAllEdgesAfterAnAutomaticStop) {
+  RecordingRecord record{.start_time = WallTime(1s)};
+  ASSERT_TRUE(record.SetStopTime(WallTime(5s), StopReason::kCellLost));
+  std::vector<LedgerListing> listings;
+  for (const CaptureTime end_time : {CaptureTime(20s), CaptureTime(20400ms)}) {
+    record.ledgers.push_back({.epoch = kTrackEpoch, .state = LedgerState::kFinished, .end_time = end_time});
+    record.ledgers.back().fragments.emplace_back().end_index = 1;
+    SegmentInfo& info = listings.emplace_back().segments[0];
+    info.end_time = end_time;
+    info.video_checksum = 1;
+  }
+  const RecordingTimeline timeline = CreateTimeline({}, record, listings, WallTime(30s));
+  ASSERT_FALSE(timeline.gaps.empty());
+  EXPECT_EQ(timeline.gaps.back().end_time, CaptureTime(20400ms));
+}
+
 // Each writer finished after one segment of 2 s.
 RecordingTimeline CreateStoppedTimeline(const std::vector<TimeDelta>& start_times, TimeDelta stop_time) {
   RecordingRecord record{.start_time = WallTime(start_times.front()), .stop_time = WallTime(stop_time)};
