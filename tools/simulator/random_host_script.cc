@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "tools/workload/host_script.h"
 
 namespace ronde::tools {
@@ -51,6 +53,12 @@ std::string GenerateRandomHostScript(simulation::RandomSource& random, int end_t
   }
   time_ms += 500;
   add_step(kJoin, kIdentities[1]);
+  std::string_view identity = kIdentities[1];
+  // The other steps then meet an identity that is in a breakout, or on its way there.
+  if (std::ranges::count(actions, kMove) > 0 && random.GenerateBoolean(0.5)) {
+    time_ms += 500;
+    add_step(kMove, identity);
+  }
   for (int count = 0; count < kMaxStepCount; ++count) {
     // Concurrent steps, steps within one commit, and steps that settle.
     constexpr std::array kMaxIntervalsMs = {1, 20, 200, 500, 1000, 2000};
@@ -58,7 +66,8 @@ std::string GenerateRandomHostScript(simulation::RandomSource& random, int end_t
         random.GenerateBelow(kMaxIntervalsMs.at(random.GenerateBelow(kMaxIntervalsMs.size()))));
     if (time_ms >= end_time_ms) break;
     const HostAction action = actions[random.GenerateBelow(actions.size())];
-    add_step(action, kIdentities.at(random.GenerateBelow(kIdentities.size())));
+    if (random.GenerateBoolean(0.7)) identity = kIdentities.at(random.GenerateBelow(kIdentities.size()));
+    add_step(action, identity);
   }
   return text + "]\n";
 }

@@ -303,7 +303,7 @@ void CallCoordinator::HandleCommand(const CommandRequest& request, std::optional
       change.call_id = call_id_;
       return CallCommand{.action = change, .verdict = JudgeEntry(record, /*identity=*/{})};
     };
-    if (change->action == SettingsAction::kEnd) PrepareStop(deadline);
+    if (change->IsEnd()) PrepareStop(deadline);
     return AddCommand(
         request, deadline, create_command,
         [this, change = *change, callback = std::move(callback)](Result<CommandResponse> response) {

@@ -367,8 +367,8 @@ void ControllerService::RunCommand(const CommandRequest& request, std::optional<
   const Result<CallCoordinator*> coordinator = GetCoordinator(request.call_id);
   if (!coordinator) return callback(coordinator.GetError());
   const auto* change = std::get_if<ChangeSettings>(&request.action);
-  const bool is_stop = std::holds_alternative<RecordingStopRequest>(request.action) ||
-                       (change != nullptr && change->action == SettingsAction::kEnd);
+  const bool is_stop =
+      std::holds_alternative<RecordingStopRequest>(request.action) || (change != nullptr && change->IsEnd());
   const CallRecord* record = (*coordinator)->FindRecord();
   const Timestamp now = context_.scheduler.GetNow();
   if (!is_stop || now >= deadline ||

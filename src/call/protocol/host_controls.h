@@ -34,25 +34,41 @@ struct ParticipantAccess {
   RONDE_SERIALIZE(permissions, is_waiting, metadata)
 };
 
+// What a breakout keeps of an identity's last BreakoutUpdate.
+struct MainCallUpdate {
+  // The part of `AccessOverride::permissions` that is the main call's. It lasts for one visit, since each
+  // move carries the main call's permissions along.
+  Permissions mask;
+  uint64_t sequence = 0;         // In the main call.
+  uint64_t commit_sequence = 0;  // In the breakout.
+
+  bool operator==(const MainCallUpdate&) const = default;
+  RONDE_SERIALIZE(mask, sequence, commit_sequence)
+};
+
 // What a host has decided about one identity. It takes precedence over every token.
 struct AccessOverride {
   PermissionChange permissions;
   std::optional<bool> is_waiting;
   std::optional<std::string> metadata;
-  // In a breakout: the part of `permissions` that is the main call's. It lasts for one visit, since each move
-  // carries the main call's permissions along.
-  Permissions main_mask;
-  // Of the last BreakoutUpdate: its `sequence`, and this call's sequence number at its commit.
-  uint64_t main_sequence = 0;
-  uint64_t update_sequence = 0;
+  std::optional<MainCallUpdate> main_update;  // Only in a breakout.
 
-  // Returns what applies to a join with this `Participant::move_number`.
+  // Whether a join with this `Participant::move_number` begins a visit after that of `main_update`.
+  bool IsLaterVisit(uint64_t move_number) const {
+    return main_update && move_number >= main_update->commit_sequence;
+  }
+  // Returns what applies to such a join.
   PermissionChange GetPermissionsForJoin(uint64_t move_number) const {
-    if (move_number < update_sequence) return permissions;
-    return {permissions.added - main_mask, permissions.removed - main_mask};
+    if (!IsLaterVisit(move_number)) return permissions;
+    return {permissions.added - main_update->mask, permissions.removed - main_update->mask};
+  }
+  // Drops the main call's permissions of the previous visit.
+  void BeginVisit(uint64_t move_number) {
+    permissions = GetPermissionsForJoin(move_number);
+    if (IsLaterVisit(move_number)) main_update->mask = {};
   }
   bool operator==(const AccessOverride&) const = default;
-  RONDE_SERIALIZE(permissions, is_waiting, metadata, main_mask, main_sequence, update_sequence)
+  RONDE_SERIALIZE(permissions, is_waiting, metadata, main_update)
 };
 
 // Applies to joins. No change of it ends a session.

@@ -75,15 +75,15 @@ void EndBreakoutMeeting(Transition& transition, uint64_t end_sequence, CallSetti
 
 void ApplyUpdate(Transition& transition, const BreakoutUpdate& update, CallSettings& settings) {
   AccessOverride& entry = settings.overrides[update.identity];
-  const bool is_known = update.sequence + (update.is_last ? 1 : 0) <= entry.main_sequence;
-  if (is_known && update.move_number < entry.update_sequence) return;
-  // The bits of an earlier visit remain if the identity has not arrived yet.
-  entry.permissions = entry.GetPermissionsForJoin(update.move_number);
-  if (update.move_number >= entry.update_sequence) entry.main_mask = {};
-  entry.main_sequence = update.sequence;
-  entry.update_sequence = transition.TakeSequence();
+  if (entry.main_update && !entry.IsLaterVisit(update.move_number) &&
+      update.sequence + (update.is_last ? 1 : 0) <= entry.main_update->sequence)
+    return;
+  // The identity may not have arrived yet.
+  entry.BeginVisit(update.move_number);
   entry.permissions.AppendChange(update.permissions);
-  entry.main_mask = entry.main_mask | update.permissions.added | update.permissions.removed;
+  const Permissions mask = entry.main_update.value_or(MainCallUpdate()).mask;
+  entry.main_update = {mask | update.permissions.added | update.permissions.removed, update.sequence,
+                       transition.TakeSequence()};
   if (!update.is_recall) AddAccessEvent(transition, update.identity, settings);
   if (update.is_readmission) {
     settings.removals.erase(update.identity);

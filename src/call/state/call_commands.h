@@ -126,6 +126,13 @@ struct ChangeSettings {
   std::string moderator_identity;
   CallId call_id;  // Set by the controller.
 
+  // Whether it can end the call's meeting.
+  bool IsEnd() const {
+    return action == SettingsAction::kEnd ||
+           (action == SettingsAction::kUpdateBreakout &&
+            std::ranges::any_of(breakout_updates,
+                                [](const BreakoutUpdate& update) { return update.end_sequence != 0; }));
+  }
   bool Affects(const std::string& other_identity) const {
     return action == SettingsAction::kEnd || identity == other_identity ||
            destinations.contains(other_identity);

@@ -160,15 +160,12 @@ void RecordReturn(Transition& transition, const Participant& participant) {
       entry != previous.moves.end() &&
       (!entry->second.has_returned || participant.move_number > entry->second.return_number);
   const auto access = previous.overrides.find(participant.identity);
-  const bool ends_visit = access != previous.overrides.end() && !access->second.main_mask.IsEmpty() &&
-                          participant.move_number >= access->second.update_sequence;
+  const bool ends_visit = access != previous.overrides.end() &&
+                          access->second.IsLaterVisit(participant.move_number) &&
+                          !access->second.main_update->mask.IsEmpty();
   if (!ends_move && !ends_visit) return;
   CallSettings settings = previous;
-  if (ends_visit) {
-    AccessOverride& current = settings.overrides.at(participant.identity);
-    current.permissions = current.GetPermissionsForJoin(participant.move_number);
-    current.main_mask = {};
-  }
+  if (ends_visit) settings.overrides.at(participant.identity).BeginVisit(participant.move_number);
   if (!ends_move) return StoreSettings(transition, std::move(settings));
   Move& move = settings.moves.at(participant.identity);
   // After a refusal by its destination, it must also wait in later sessions. The move has cleared the

@@ -15,7 +15,7 @@ constexpr TimeDelta kMoveLifetime = 3h;
 // A main call still reaches an identity that stays in a breakout for this much longer.
 constexpr TimeDelta kBreakoutMoveRetention = 21h;
 // About the encoded sizes of the entries without their strings.
-constexpr size_t kOverrideOverhead = 28;
+constexpr size_t kOverrideOverhead = 24;
 constexpr size_t kMoveOverhead = 72;
 
 // Lets the waiting room decide again, and erases an override that says nothing else.
@@ -83,7 +83,8 @@ void UpdateParticipant(Transition& transition, const std::string& identity, cons
                        CallSettings& settings) {
   AccessOverride& entry = settings.overrides[identity];
   entry.permissions.AppendChange(change.permissions);
-  entry.main_mask = entry.main_mask - change.permissions.added - change.permissions.removed;
+  if (entry.main_update)
+    entry.main_update->mask = entry.main_update->mask - change.permissions.added - change.permissions.removed;
   if (change.permissions.added.Contains(Permission::kModerator)) entry.is_waiting = false;
   if (change.is_waiting) entry.is_waiting = change.is_waiting;
   if (change.metadata) entry.metadata = change.metadata->empty() ? std::nullopt : change.metadata;

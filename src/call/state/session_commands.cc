@@ -118,6 +118,8 @@ Status Apply(Transition& transition, const JoinCall& command) {
   }
   const Result<bool> is_waiting = DecideEntry(transition, command);
   if (!is_waiting) return is_waiting.GetError();
+  // This call owns the removal of an identity that it forwards, which must outlast the token.
+  if (result.forwarding) transition.head.credentials.AddCredentials(command.credentials);
   if (result.eviction) return result.forwarding ? MarkDialAsAnswered(transition, participant.id) : kOk;
   const auto is_own_session = [&](const auto& entry) { return entry.first == participant.id; };
   if (std::ranges::any_of(transition.head.closed_sessions, is_own_session))

@@ -1,3 +1,4 @@
+#include "testing/known_issue.h"
 #include "tests/integration/calls/host_controls_test_support.h"
 #include "tests/integration/cells/cell_test_support.h"
 
@@ -262,6 +263,32 @@ TEST_F(BreakoutsTest, WaitingGuestIsToldOfARecordingThatWaitsForItsMeeting) {
   world_.RunFor(500ms);
   EXPECT_EQ(gus.FindLastMessage("notices").at("recording"), false);
   EXPECT_TRUE(gus.FindLastMessage("call").is_null());
+}
+
+TEST_F(BreakoutsTest, KnownIssueMoveBetweenBreakoutsPrecedesTheRemovalOfItsModerator) {
+  Join("hana", 0);
+  const int main_node = FindController(kMain);
+  ScriptedParticipant& mallory = JoinAs(Role::kModerator, "mallory", main_node);
+  ScriptedParticipant& gus = Join("gus", main_node);
+  api_node_index_ = main_node;
+  CallId source = kMain;
+  for (int index = 3; FindController(source) == main_node; ++index) {
+    const CallId destination = fmt::format("call.breakout-{}", index);
+    Move("gus", std::exchange(source, destination), destination);
+  }
+  world_.RunFor(10s);
+  const int breakout_node = FindController(source);
+  cluster_.SetNodePaused(breakout_node, true);
+  Timer resume_timer(client_host_, [&] { cluster_.SetNodePaused(breakout_node, false); });
+  resume_timer.StartAfter(300ms);
+  mallory.SendMessage(fmt::format(
+      R"({{"type": "moderate", "action": "move", "call_id": "{}", "body": {{"moves": [{{"identity": "gus", "call_id": "{}"}}]}}}})",
+      source, kSecond));
+  world_.RunFor(50ms);
+  Post(kMain, "/participants/mallory/remove");
+  const json::value move = gus.FindLastMessage("moved");
+  world_.RunFor(2s);
+  ExpectKnownIssue("WEB-7", gus.FindLastMessage("moved") == move);
 }
 
 // The parameter is the time from the request to the crash of its node, in steps of 500 us.

@@ -1,0 +1,125 @@
+#include "call/state/breakout_commands.h"
+
+#include "call/state/call_state_test_support.h"
+
+namespace ronde {
+namespace {
+
+using enum SettingsAction;
+
+const CallId kMain = "call";
+const CallId kBreakout = "call.breakout-1";
+const Permissions kModeratorPermission{Permission::kModerator};
+
+// Commits each command at once. The tests deliver the updates, in any order.
+class BreakoutCommandsTest : public testing::Test {
+ protected:
+  Result<CommandResult> ExecuteCommand(const CallId& call_id, const CallCommand& command) {
+    CallRecord& record = calls_[call_id];
+    if (record.head.sequence == 0) ApplyCommand(record, {ClaimCall()}, now_)->ApplyTo(record);
+    Result<CallChanges> changes = ApplyCommand(record, command, now_);
+    if (!changes) return changes.GetError();
+    changes->ApplyTo(record);
+    return changes->result;
+  }
+  Result<CommandResult> ApplyChange(const CallId& call_id, ChangeSettings change) {
+    change.ttl = 24h;
+    change.call_id = call_id;
+    return ExecuteCommand(call_id, {std::move(change)});
+  }
+  Result<CommandResult> MoveToBreakout(const std::string& identity) {
+    return ApplyChange(kMain, {.action = kMove,
+                               .destinations = {{identity, kBreakout}},
+                               .destination_sequences = {{kBreakout, calls_[kBreakout].head.sequence}}});
+  }
+  // Joins with a token of the main call, which lasts for a week.
+  void JoinMeeting(const std::string& identity) {
+    JoinCall join = CreateJoin(++join_count_, identity);
+    join.credentials.expiry_time = now_ + 168h;
+    const std::optional<Forwarding> forwarding = ExecuteCommand(kMain, {join})->forwarding;
+    if (!forwarding) return;
+    join.participant.move_number = forwarding->move_number;
+    join.participant.permissions = forwarding->permissions;
+    ASSERT_FALSE(ExecuteCommand(kBreakout, {join})->eviction);
+  }
+  std::vector<BreakoutUpdate> SetModerator(const std::string& identity, bool is_moderator) {
+    ChangeSettings change{.action = kUpdateParticipant, .identity = identity};
+    change.access.permissions.SetPermissions(kModeratorPermission, is_moderator);
+    EXPECT_TRUE(ApplyChange(kMain, change));
+    return ListPendingUpdates(kMain, calls_[kMain]);
+  }
+  void DeliverUpdates(const std::vector<BreakoutUpdate>& updates) {
+    ASSERT_TRUE(ApplyChange(kBreakout, {.action = kUpdateBreakout, .breakout_updates = updates}));
+    ASSERT_TRUE(ApplyChange(kMain, {.action = kConfirmMoves, .breakout_updates = updates}));
+  }
+  bool IsModeratorInBreakout(const std::string& identity) {
+    const CallRecord& record = calls_[kBreakout];
+    return record.settings.GetAccess(record.FindSession(identity)->ToParticipant())
+        .Allows(Permission::kModerator);
+  }
+
+  std::map<CallId, CallRecord> calls_;
+  WallTime now_{1000h};
+  uint64_t join_count_ = 0;
+};
+
+TEST_F(BreakoutCommandsTest, DelayedGrantNeitherUndoesNorConfirmsALaterWithdrawal) {
+  ASSERT_TRUE(MoveToBreakout("gus"));
+  JoinMeeting("gus");
+  const std::vector<BreakoutUpdate> grant = SetModerator("gus", true);
+  const std::vector<BreakoutUpdate> withdrawal = SetModerator("gus", false);
+  DeliverUpdates(grant);
+  EXPECT_TRUE(calls_[kMain].head.has_pending_moves);
+  DeliverUpdates(withdrawal);
+  DeliverUpdates(grant);
+  EXPECT_FALSE(IsModeratorInBreakout("gus"));
+  EXPECT_FALSE(calls_[kMain].head.has_pending_moves);
+}
+
+TEST_F(BreakoutCommandsTest, GrantOfAVisitThatNobodyClosedEndsWithTheNextVisit) {
+  ASSERT_TRUE(MoveToBreakout("gus"));
+  JoinMeeting("gus");
+  DeliverUpdates(SetModerator("gus", true));
+  ASSERT_TRUE(IsModeratorInBreakout("gus"));
+  now_ += 25h;
+  EXPECT_THAT(SetModerator("gus", false), testing::IsEmpty());
+  ASSERT_TRUE(MoveToBreakout("gus"));
+  JoinMeeting("gus");
+  EXPECT_FALSE(IsModeratorInBreakout("gus"));
+}
+
+TEST_F(BreakoutCommandsTest, RemovalReachesAnIdentityAfterItsForwardingHasExpired) {
+  ASSERT_TRUE(MoveToBreakout("gus"));
+  JoinMeeting("gus");
+  const WallTime token_expiry_time = now_ + 168h;
+  now_ += 8h;
+  ASSERT_TRUE(ApplyChange(kMain, {.action = kAdmitAll}));
+  ASSERT_TRUE(ApplyChange(kMain, {.action = kRemove, .identity = "gus"}));
+  DeliverUpdates(ListPendingUpdates(kMain, calls_[kMain]));
+  EXPECT_EQ(calls_[kBreakout].GetOpenSessionCount(), 0);
+  // The main call has only forwarded the token.
+  EXPECT_EQ(calls_[kMain].settings.removals.at("gus").credentials.expiry_time, token_expiry_time);
+}
+
+TEST_F(BreakoutCommandsTest, MainCallRefusesARelayedGrantOfAModeratorThatItHasDemoted) {
+  ASSERT_TRUE(MoveToBreakout("mallory"));
+  const ChangeSettings grant{.action = kUpdateParticipant,
+                             .identity = "mallory",
+                             .access = {{.added = kModeratorPermission}},
+                             .is_relayed = true,
+                             .moderator_identity = "mallory"};
+  EXPECT_TRUE(ApplyChange(kMain, grant));
+  SetModerator("mallory", false);
+  EXPECT_EQ(ApplyChange(kMain, grant).GetError().code, ErrorCode::kPermissionDenied);
+}
+
+TEST_F(BreakoutCommandsTest, RecalledIdentityIsMovedAgainOnlyAfterTheConfirmation) {
+  ASSERT_TRUE(MoveToBreakout("gus"));
+  ASSERT_TRUE(ApplyChange(kMain, {.action = kMove, .destinations = {{"gus", ""}}}));
+  EXPECT_EQ(MoveToBreakout("gus").GetError().code, ErrorCode::kUnavailable);
+  DeliverUpdates(ListPendingUpdates(kMain, calls_[kMain]));
+  EXPECT_TRUE(MoveToBreakout("gus"));
+}
+
+}  // namespace
+}  // namespace ronde
