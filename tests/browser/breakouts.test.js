@@ -21,8 +21,15 @@ test("breakouts and the waiting room", async (context) => {
     return context.test(name, run);
   };
   const getBreakoutId = () => `${callId}.breakout-1`;
-  const createToken = (identity, role) =>
-    cluster.runCommand("token", "create", `--call=${callId}`, `--identity=${identity}`, `--role=${role}`);
+  const createToken = (identity, role, name = identity) =>
+    cluster.runCommand(
+      "token",
+      "create",
+      `--call=${callId}`,
+      `--identity=${identity}`,
+      `--role=${role}`,
+      `--name=${name}`,
+    );
   const listIdentities = async (id) => {
     const response = await cluster.fetchApi(`/v1/calls/${id}/participants`);
     return (await response.json()).participants.map(({ identity }) => identity).sort();
@@ -77,6 +84,17 @@ test("breakouts and the waiting room", async (context) => {
     await hostClient.evaluate(() => app.room.moderation.endCall());
   });
 
+  await runCase("a room that the host has disconnected opens no device", async () => {
+    await connectClients();
+    await hostClient.evaluate(() => app.room.moderation.removeParticipant("gus"));
+    await guestClient.waitForEvent("disconnected removed");
+    const outcome = await guestClient.evaluate(async () => {
+      const code = await app.room.localParticipant.setCameraEnabled(true).catch((error) => error.code);
+      return [code, app.room.localParticipant.isCameraEnabled];
+    });
+    assert.deepEqual(outcome, ["unavailable", false]);
+  });
+
   await runCase("a move to a breakout that has ended is rejected", async () => {
     await connectClients();
     cluster.runCommand("call", "end", getBreakoutId());
@@ -101,12 +119,12 @@ test("breakouts and the waiting room", async (context) => {
     assert.equal((await hostClient.listEvents("data")).length, 1);
   });
 
-  const openLobby = async ({ page }, identity, role) => {
+  const openLobby = async ({ page }, identity, role, name) => {
     await page.goto(`${nodeUrl}/page.css`);
-    await page.goto(`${nodeUrl}/#token=${createToken(identity, role)}`);
+    await page.goto(`${nodeUrl}/#token=${createToken(identity, role, name)}`);
   };
-  const joinCall = async (participant, identity, role) => {
-    await openLobby(participant, identity, role);
+  const joinCall = async (participant, identity, role, name) => {
+    await openLobby(participant, identity, role, name);
     await participant.clickButton("Join the call");
     await participant.clickButton("People and chat");
     if (role === "moderator") await participant.page.getByText("Host controls").click();
@@ -175,6 +193,78 @@ test("breakouts and the waiting room", async (context) => {
     await waitForText(guest, "You are now in the main call");
     await waitForText(guest, "Not sent, because you were moved: typed in the breakout");
     assert.equal(await guest.page.locator("#messages li").count(), 0);
+  });
+
+  await runCase("a participant's menu runs no action for a key, and outlasts a mute", async () => {
+    await Promise.all([joinCall(host, "Hana", "moderator"), joinCall(guest, "Gus", "guest")]);
+    await waitForText(host, /^Gus$/);
+    const menu = await host.page.getByLabel("Actions for Gus").elementHandle();
+    await menu.evaluate((element) => element.addEventListener("change", () => (window.hasAction = true)));
+    for (const key of ["End", "Escape", "ArrowDown", "Escape"]) await menu.press(key);
+    assert.equal(await host.page.evaluate(() => window.hasAction), undefined);
+    await guest.clickButton("Microphone");
+    await waitForText(host, "Gus (muted)");
+    assert.ok(await menu.evaluate((element) => element.isConnected));
+    await guest.clickButton("Microphone");
+  });
+
+  await runCase("a host ends the spotlight of a guest without video, and readmits a guest", async () => {
+    await Promise.all([joinCall(host, "Hana", "moderator"), joinCall(guest, "Gus", "guest")]);
+    const listPins = async () =>
+      (await (await cluster.fetchApi(`/v1/calls/${callId}`)).json()).pinned_identities;
+    await guest.clickButton("Camera");
+    await host.page.locator("figure:not(.has-video)", { hasText: "Gus" }).waitFor();
+    for (const label of ["End the spotlight", "Remove from the call"]) {
+      await selectAction("Spotlight for everybody");
+      await waitForText(host, /^Gus.*\(pinned\)$/);
+      await selectAction(label);
+      await waitUntilPasses(async () => assert.deepEqual(await listPins(), []));
+    }
+    await host.clickButton("Readmit");
+    await host.page.locator("#removed").waitFor({ state: "hidden" });
+    await joinCall(guest, "Gus", "guest");
+    await waitForText(guest, "2 in the call");
+    await guest.clickButton("Camera");
+  });
+
+  await runCase("the page uses names, and says why a guest cannot chat or enter", async () => {
+    await Promise.all([joinCall(host, "Hana", "moderator"), joinCall(guest, "user-7", "guest", "You")]);
+    await host.page.locator("figcaption", { hasText: "You (another participant)" }).waitFor();
+    const updateGuest = (option) => cluster.runCommand("participant", "update", callId, "user-7", option);
+    updateGuest("--can-publish-data=false");
+    await guest.page.getByPlaceholder("You may not write in this chat").waitFor();
+    await host.page.locator("#breakout-count").fill("1");
+    await host.clickButton("Open");
+    await waitForText(host, "1: You");
+    updateGuest("--is-waiting=true");
+    await waitForText(guest, "You are in the waiting room");
+    await host.clickButton("Remove");
+    await waitForText(guest, "The host has not let you in");
+  });
+
+  await runCase("the join button and the chat's input are reachable on a small phone", async () => {
+    const { page } = host;
+    const originalSize = page.viewportSize();
+    await page.setViewportSize({ width: 320, height: 568 });
+    const verifyReachable = (id) =>
+      waitUntilPasses(async () => {
+        const topIds = await page.locator(`#${id}`).evaluate((control) => {
+          const { left, width, bottom } = control.getBoundingClientRect();
+          return [0.4, 0.6].map((share) => document.elementFromPoint(left + share * width, bottom - 4)?.id);
+        });
+        assert.deepEqual(topIds, [id, id]);
+      });
+    await page.addInitScript(() => {
+      navigator.mediaDevices.getUserMedia = () => Promise.reject(new DOMException("", "NotAllowedError"));
+    });
+    await openLobby(host, "Hana", "moderator");
+    await waitForText(host, "Cannot use the camera");
+    await verifyReachable("join");
+    await joinCall(host, "Hana", "moderator");
+    await page.getByText("Devices", { exact: true }).click();
+    await verifyReachable("chat-text");
+    await host.saveScreenshots("host_without_devices");
+    await page.setViewportSize(originalSize);
   });
 
   await runCase("the lobby and the waiting room announce a recording", async () => {

@@ -1,6 +1,6 @@
 import { MAX_DATA_SIZE, type RondeError, type Room } from "../sdk/src/index.js";
-import { formatCallName } from "./call_name.js";
 import { createButton, createTextElement, getElement, showText } from "./dom.js";
+import { formatCallName, formatRemoteName } from "./names.js";
 
 const CHAT_TOPIC = "chat";
 const RECEIPT_TOPIC = "chat-receipt";
@@ -8,6 +8,7 @@ const MAX_MESSAGE_COUNT = 500;
 // In a larger call, the receipts of one message would use much of the call's budget for data messages.
 const MAX_PARTICIPANT_COUNT_WITH_RECEIPTS = 32;
 const RECEIPT_TIMEOUT_MS = 3000;
+const SCROLL_TOLERANCE_PX = 8;
 
 /** One transmission of a message. A node confirms only that it has sent it on, and a failover can lose it. */
 interface Transmission {
@@ -53,18 +54,30 @@ export class Chat {
     };
     // A rejoin can enter another call than the one that was left.
     this.list.replaceChildren();
-    this.input.placeholder = "Send a message";
     room.on("moved", (callId) => this.showCall(callId));
     room.on("dataReceived", (text, sender, topic) => {
       if (topic === RECEIPT_TOPIC) return this.handleReceipt(text, sender.identity);
       if (topic !== CHAT_TOPIC) return;
-      this.addMessage(sender.name, text);
+      const { scrollHeight, scrollTop, clientHeight } = this.list;
+      this.addMessage(formatRemoteName(sender.name), text);
+      // Somebody who reads earlier messages keeps that position.
+      if (scrollHeight - scrollTop - clientHeight < SCROLL_TOLERANCE_PX) this.showNewestMessage();
       onMessageReceived();
       if (!this.usesReceipts || !room.localParticipant.permissions.canPublishData) return;
       room
         .publishData(computeDigest(text), { topic: RECEIPT_TOPIC, destinationIdentities: [sender.identity] })
         .catch((error: Error) => console.warn(`cannot send a chat receipt: ${error.message}`));
     });
+  }
+
+  update(): void {
+    const { isWaiting, localParticipant, callId } = this.room;
+    const { canPublishData } = localParticipant.permissions;
+    this.input.disabled = isWaiting || !canPublishData;
+    if (isWaiting) this.input.placeholder = "No chat in the waiting room";
+    else if (!canPublishData) this.input.placeholder = "You may not write in this chat";
+    else
+      this.input.placeholder = `Send a message${this.itemsByCallId.size > 0 ? ` to ${formatCallName(callId)}` : ""}`;
   }
 
   /** A hidden list does not scroll, so call this after showing it. */
@@ -81,7 +94,6 @@ export class Chat {
     this.showNewestMessage();
     const draft = this.input.value.trim();
     this.input.value = "";
-    this.input.placeholder = `Send a message to ${formatCallName(callId)}`;
     showText("chat-problem", draft && `Not sent, because you were moved: ${draft}`);
   }
 
@@ -163,7 +175,6 @@ export class Chat {
     const item = this.list.appendChild(document.createElement("li"));
     item.append(createTextElement("b", name), createTextElement("p", text));
     if (this.list.childElementCount > MAX_MESSAGE_COUNT) this.list.firstElementChild?.remove();
-    this.showNewestMessage();
     return item;
   }
 }

@@ -106,6 +106,7 @@ export class DeviceControls {
         // Only the user turns a device on after this, also after a reload.
         if (kind !== "screen") updateChoice(kind, { isEnabled: false });
       }
+      if (permittedKinds.size > previousKinds.size) void this.listDevices();
     });
     room.on("serverMuteChanged", (kind, isMuted) => {
       if (!isMuted) return void this.unmutedKinds.add(kind);

@@ -8,10 +8,12 @@ interface Explanation {
   rejoinLabel?: string;
 }
 
-function explainEnd(error: RondeError | undefined): Explanation {
+function explainEnd(error: RondeError | undefined, wasWaiting = false): Explanation {
   if (!error) return { title: "You have left the call", advice: "", rejoinLabel: "Rejoin" };
   if (error.reason === "call_ended")
     return { title: "The call has ended", advice: "You can close this window." };
+  if (error.reason === "removed" && wasWaiting)
+    return { title: "The host has not let you in", advice: "Ask the host if you need to join." };
   if (error.reason === "removed")
     return { title: "The host has removed you from the call", advice: "Ask the host if you need to return." };
   if (error.reason === "call_locked")
@@ -52,8 +54,8 @@ export function isFinalError(error: RondeError): boolean {
 }
 
 /** Says why the user is not in the call. `error` is undefined if the user has left. */
-export function showEndScreen(error: RondeError | undefined): void {
-  const { title, advice, rejoinLabel } = explainEnd(error);
+export function showEndScreen(error: RondeError | undefined, wasWaiting = false): void {
+  const { title, advice, rejoinLabel } = explainEnd(error, wasWaiting);
   document.body.dataset.state = "disconnected";
   showText("status", "");
   showText("error", "");

@@ -10,6 +10,8 @@ import {
 import { DialControls } from "./dial_controls.js";
 import { createButton, createTextElement, getElement, reportFailure, showItems, showText } from "./dom.js";
 
+const SELECTING_KEYS = /^(Arrow.+|Page.+|Home|End|\S)$/u;
+
 function createItem(text: string, ...controls: HTMLElement[]): HTMLElement {
   const item = document.createElement("li");
   item.append(createTextElement("bdi", text), ...controls);
@@ -24,12 +26,19 @@ function runChange(change: Promise<void>): Promise<unknown> {
 export class HostControls {
   /** The inputs keep the user's values until these are answered. */
   private pendingChangeCount = 0;
+  /** The node names only the identities of those who are in a breakout. */
+  private readonly namesByIdentity = new Map<string, string>();
+  /** By identity, the names of those whom this page has removed. */
+  private readonly removedNames = new Map<string, string>();
 
   constructor(private readonly room: Room) {
     new DialControls(room);
+    // Another host or a dial has readmitted it.
+    room.on("participantConnected", ({ identity }) => this.removedNames.delete(identity));
     const bindInput = (id: string, createChange: (input: HTMLInputElement) => CallChange) => {
       const input = getElement<HTMLInputElement>(id);
       input.onchange = async () => {
+        if (!input.reportValidity()) return;
         ++this.pendingChangeCount;
         await runChange(room.moderation.updateCall(createChange(input)));
         --this.pendingChangeCount;
@@ -69,6 +78,15 @@ export class HostControls {
     }
     this.updateWaitingList();
     this.updateBreakouts();
+    this.updateRemovedList();
+  }
+
+  /** Call after each change of the participants. */
+  recordNames(): void {
+    if (!this.isModerator) return;
+    const { remoteParticipants, moderation } = this.room;
+    for (const { identity, name } of [...remoteParticipants.values(), ...moderation.hiddenParticipants])
+      this.namesByIdentity.set(identity, name);
   }
 
   /** Returns the menu of what can be done with one participant. */
@@ -82,7 +100,7 @@ export class HostControls {
     const { canPublishMicrophone, canPublishCamera, canPublishScreen, canPublishData, isModerator } =
       permissions;
     const isOnStage = canPublishMicrophone || canPublishCamera || canPublishScreen;
-    if (this.room.pinnedParticipants.some((participant) => participant.identity === identity))
+    if (moderation.pinnedIdentities.includes(identity))
       actions.set("End the spotlight", () => moderation.setLayout({ layout: null, pinnedIdentities: [] }));
     else if (canPublishCamera)
       actions.set("Spotlight for everybody", () =>
@@ -104,13 +122,19 @@ export class HostControls {
     for (let number = 1; this.isInMainCall && number <= this.breakoutCount; ++number)
       addMove(`Move to breakout ${number}`, getBreakoutId(callId, number));
     if (identity !== localParticipant.identity)
-      actions.set("Remove from the call", () => moderation.removeParticipant(identity));
+      actions.set("Remove from the call", () => this.removeParticipant(identity, name));
 
     const menu = Object.assign(document.createElement("select"), { ariaLabel: `Actions for ${name}` });
     menu.append(
       Object.assign(new Option("Actions", ""), { hidden: true }),
       ...[...actions.keys()].map((label) => new Option(label)),
     );
+    // A closed menu would select, and so run, an action for each of these keys.
+    menu.onkeydown = (event) => {
+      if (!SELECTING_KEYS.test(event.key) || event.altKey || event.ctrlKey || event.metaKey) return;
+      event.preventDefault();
+      if ("showPicker" in menu) menu.showPicker();
+    };
     menu.onchange = () => {
       void runChange(actions.get(menu.value)!());
       menu.value = "";
@@ -134,11 +158,39 @@ export class HostControls {
       identity === room.localParticipant.identity ||
       room.remoteParticipants.get(identity)?.permissions.isModerator;
     const guests = (await room.fetchRoster()).filter(({ identity }) => !isHost(identity));
+    for (const { identity, name } of guests) this.namesByIdentity.set(identity, name);
     await room.moderation.moveParticipants(
       guests.map(({ identity }, index) => [
         identity,
         getBreakoutId(room.callId, 1 + (index % this.breakoutCount)),
       ]),
+    );
+  }
+
+  private async removeParticipant(identity: string, name: string): Promise<void> {
+    const { moderation } = this.room;
+    await moderation.removeParticipant(identity);
+    this.removedNames.set(identity, name);
+    this.updateRemovedList();
+    if (!moderation.pinnedIdentities.includes(identity)) return;
+    const pinnedIdentities = moderation.pinnedIdentities.filter((pinned) => pinned !== identity);
+    await moderation.setLayout({ pinnedIdentities, ...(pinnedIdentities.length === 0 && { layout: null }) });
+  }
+
+  private updateRemovedList(): void {
+    const readmitParticipant = async (identity: string) => {
+      await this.room.moderation.readmitParticipant(identity);
+      this.removedNames.delete(identity);
+      this.updateRemovedList();
+    };
+    getElement("removed").hidden = !this.isModerator || this.removedNames.size === 0;
+    showItems("removed-people", [...this.removedNames], () =>
+      [...this.removedNames].map(([identity, name]) =>
+        createItem(
+          name,
+          createButton("Readmit", () => runChange(readmitParticipant(identity))),
+        ),
+      ),
     );
   }
 
@@ -151,7 +203,7 @@ export class HostControls {
         createItem(
           name,
           createButton("Admit", () => runChange(moderation.admitParticipant(identity))),
-          createButton("Remove", () => runChange(moderation.removeParticipant(identity))),
+          createButton("Remove", () => runChange(this.removeParticipant(identity, name))),
         ),
       ),
     );
@@ -159,19 +211,20 @@ export class HostControls {
 
   private updateBreakouts(): void {
     const { moderation, callId, localParticipant } = this.room;
-    const identitiesByCall = new Map<string, string[]>();
+    const namesByCall = new Map<string, string[]>();
     for (const [identity, destination] of moderation.destinations) {
+      const name = this.namesByIdentity.get(identity) ?? identity;
       if (getMainCallId(destination) === callId)
-        identitiesByCall.set(destination, [...(identitiesByCall.get(destination) ?? []), identity]);
+        namesByCall.set(destination, [...(namesByCall.get(destination) ?? []), name]);
     }
-    const breakouts = [...identitiesByCall].sort(([first], [second]) =>
+    const breakouts = [...namesByCall].sort(([first], [second]) =>
       first.localeCompare(second, "en", { numeric: true }),
     );
     getElement("breakouts").hidden = breakouts.length === 0;
     showItems("breakout-list", breakouts, () =>
-      breakouts.map(([destination, identities]) =>
+      breakouts.map(([destination, names]) =>
         createItem(
-          `${getBreakoutName(destination)}: ${identities.join(", ")}`,
+          `${getBreakoutName(destination)}: ${names.join(", ")}`,
           createButton("Join", () =>
             runChange(moderation.moveParticipants([[localParticipant.identity, destination]])),
           ),

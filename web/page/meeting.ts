@@ -5,12 +5,12 @@ import {
   Room,
   type RoomEvents,
 } from "../sdk/src/index.js";
-import { formatCallName } from "./call_name.js";
 import { Captions } from "./captions.js";
 import { DeviceControls } from "./device_controls.js";
 import { getElement, reportFailure, setPressed, showText } from "./dom.js";
 import { isFinalError, showEndScreen } from "./end_screen.js";
 import { MicrophoneMeter } from "./microphone_meter.js";
+import { formatCallName } from "./names.js";
 import type { NodeList } from "./node_list.js";
 import { SidePanel } from "./side_panel.js";
 import { TileView } from "./tile_view.js";
@@ -119,7 +119,7 @@ export class Meeting {
     this.room.disconnect();
     this.microphoneMeter.setTrack(null);
     clearTimeout(this.mediaWarningTimer);
-    showEndScreen(error);
+    showEndScreen(error, this.room.isWaiting);
   }
 
   private async join(): Promise<void> {
@@ -229,8 +229,6 @@ export class Meeting {
   private updateButtons(): void {
     this.deviceControls.update();
     getElement("record").hidden = !this.room.localParticipant.canRecord;
-    getElement<HTMLInputElement>("chat-text").disabled =
-      this.room.isWaiting || !this.room.localParticipant.permissions.canPublishData;
     setPressed("record", this.room.isRecording);
   }
 }

@@ -7,20 +7,22 @@ import { HostControls } from "./host_controls.js";
 export class SidePanel {
   private readonly panel = getElement("panel");
   private readonly hostControls: HostControls;
+  private readonly chat: Chat;
 
   constructor(private readonly room: Room) {
     this.hostControls = new HostControls(room);
     getElement("breakout-count").onchange = () => this.update();
     // Their handlers belong to an earlier room.
-    for (const id of ["people", "waiting-people", "breakout-list"]) showItems(id, null, () => []);
+    for (const id of ["people", "waiting-people", "breakout-list", "removed-people"])
+      showItems(id, null, () => []);
     const toggleButton = getElement("toggle-panel");
-    const chat = new Chat(room, () => toggleButton.classList.toggle("unread", this.panel.hidden));
+    this.chat = new Chat(room, () => toggleButton.classList.toggle("unread", this.panel.hidden));
     this.setVisible(false);
     toggleButton.onclick = () => {
       this.setVisible(this.panel.hidden);
       toggleButton.classList.remove("unread");
       this.update();
-      chat.showNewestMessage();
+      this.chat.showNewestMessage();
     };
   }
 
@@ -31,6 +33,8 @@ export class SidePanel {
       "has-waiting",
       this.panel.hidden && moderation.waitingCount > 0,
     );
+    this.chat.update();
+    hostControls.recordNames();
     if (this.panel.hidden) return;
     hostControls.update();
     const listed = [localParticipant, ...remoteParticipants.values()];
@@ -43,7 +47,9 @@ export class SidePanel {
           index === 0 && "you",
           permissions.isModerator && "host",
           !isMicrophoneEnabled && "muted",
-          this.room.pinnedParticipants.some((pinned) => pinned.identity === identity) && "pinned",
+          (moderation.pinnedIdentities.includes(identity) ||
+            this.room.pinnedParticipants.some((pinned) => pinned.identity === identity)) &&
+            "pinned",
         ],
       })),
       ...moderation.hiddenParticipants
@@ -56,11 +62,20 @@ export class SidePanel {
         })),
     ];
     const unlistedCount = participantCount - listed.length;
-    const content = [people, unlistedCount, callId, hostControls.isModerator, hostControls.breakoutCount];
+    // The notes change often, and a rebuild would close an open menu.
+    const menus = people.map(({ identity, name, permissions }) => [identity, name, permissions]);
+    const content = [
+      menus,
+      moderation.pinnedIdentities,
+      unlistedCount,
+      callId,
+      hostControls.isModerator,
+      hostControls.breakoutCount,
+    ];
     showItems("people", content, () => {
-      const items = people.map(({ identity, name, permissions, notes }) => {
+      const items = people.map(({ identity, name, permissions }) => {
         const label = document.createElement("span");
-        label.append(createTextElement("bdi", name), ...notes.filter(Boolean).map((note) => ` (${note})`));
+        label.append(createTextElement("bdi", name), "");
         const item: HTMLElement = document.createElement("li");
         item.append(label);
         if (hostControls.isModerator) item.append(hostControls.createMenu(identity, name, permissions));
@@ -68,6 +83,13 @@ export class SidePanel {
       });
       return unlistedCount > 0 ? [...items, createTextElement("li", `and ${unlistedCount} more`)] : items;
     });
+    getElement("people")
+      .querySelectorAll("li > span")
+      .forEach((label, index) => {
+        label.lastChild!.textContent = people[index]!.notes.map((note) => (note ? ` (${note})` : "")).join(
+          "",
+        );
+      });
   }
 
   private setVisible(isVisible: boolean): void {

@@ -1,5 +1,6 @@
 import type { RemoteParticipant, RemoteVideoTrack, Room } from "../sdk/src/index.js";
 import { getElement } from "./dom.js";
+import { formatRemoteName } from "./names.js";
 import { Tile, type TileContent } from "./tile.js";
 import { layOutCameras, layOutPair, layOutSpeaker } from "./tile_layout.js";
 import { TilePager } from "./tile_pager.js";
@@ -107,7 +108,7 @@ export class TileView {
     return {
       key: track.id,
       name,
-      caption: name,
+      caption: formatRemoteName(name),
       captionSuffix: " (screen)",
       track,
       delivery: track.delivery,
@@ -123,7 +124,7 @@ export class TileView {
     return {
       key: `${id}`,
       name,
-      caption: name,
+      caption: formatRemoteName(name),
       track: camera,
       delivery: camera?.delivery,
       isMuted,

@@ -50,7 +50,11 @@ ParticipantListUpdate CreateListUpdate(std::shared_ptr<const ParticipantList> pr
 }
 
 ModerationView CreateModerationView(const CallState& state, const CallSettings& settings) {
-  ModerationView view{settings.entry_policy, state.waiting_count, {}, settings.ListDestinations()};
+  ModerationView view{settings.entry_policy,
+                      state.waiting_count,
+                      {},
+                      settings.ListDestinations(),
+                      settings.pinned_identities};
   for (const Participant& participant : state.unlisted_participants)
     view.unlisted_participants.push_back(
         {participant.id, participant.identity, participant.name, {}, settings.GetAccess(participant)});

@@ -65,6 +65,7 @@ struct ModerationView {
   uint32_t waiting_count = 0;
   ParticipantList unlisted_participants;       // See `CallState`.
   std::map<std::string, CallId> destinations;  // Of those who are moved and have not returned, by identity.
+  std::vector<std::string> pinned_identities;
 
   bool operator==(const ModerationView&) const = default;
 };

@@ -276,9 +276,11 @@ std::string FormatAccess(const ParticipantAccess& access) {
 }
 
 std::string FormatModeration(const ModerationView& view) {
-  json::object fields{{"waiting_count", view.waiting_count},
-                      {"participants", ConvertToArray(view.unlisted_participants, ConvertListedParticipant)},
-                      {"moves", ConvertMoves(view.destinations)}};
+  json::object fields{
+      {"waiting_count", view.waiting_count},
+      {"participants", ConvertToArray(view.unlisted_participants, ConvertListedParticipant)},
+      {"moves", ConvertMoves(view.destinations)},
+      {"pinned_identities", json::array(view.pinned_identities.begin(), view.pinned_identities.end())}};
   AddEntryPolicyFields(view.entry_policy, fields);
   return FormatMessage("moderation", std::move(fields));
 }

@@ -45,6 +45,7 @@ export class LocalParticipant implements ParticipantInfo {
   readonly sources: Record<SourceKind, LocalSource>;
   // The latest call per source wins, also over an earlier one that still waits for the user's permission.
   private readonly changeCounts = { microphone: 0, camera: 0, screen: 0 };
+  private isClosed = false;
   private readonly openedTracks = new WeakSet<MediaStreamTrack>();
 
   /** @internal */
@@ -119,7 +120,15 @@ export class LocalParticipant implements ParticipantInfo {
     this.onSourceChanged(source);
   }
 
+  /** @internal Releases the devices for good. */
+  close(): void {
+    this.isClosed = true;
+    for (const { kind } of Object.values(this.sources)) this.publishTrack(kind, null);
+  }
+
   private requirePermission(kind: SourceKind): void {
+    if (this.isClosed)
+      throw new RondeError("unavailable", `cannot turn on the ${kind} in a room with state=disconnected`);
     if (!this.canPublishSource(kind))
       throw new RondeError(
         "permission_denied",

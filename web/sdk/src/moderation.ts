@@ -66,6 +66,8 @@ export class Moderation {
   hiddenParticipants: ParticipantInfo[] = [];
   /** By identity, the calls to which participants of this one were moved. */
   destinations: ReadonlyMap<string, string> = new Map();
+  /** Unlike `Room.pinnedParticipants`, it includes those without video. */
+  pinnedIdentities: string[] = [];
 
   /** @internal */
   constructor(
@@ -85,6 +87,7 @@ export class Moderation {
     this.waitingCount = state?.waiting_count ?? 0;
     this.waitingParticipants = listParticipants(true);
     this.hiddenParticipants = listParticipants(false);
+    this.pinnedIdentities = state?.pinned_identities ?? [];
     this.destinations = new Map(state?.moves.map(({ identity, call_id }) => [identity, call_id]));
   }
 

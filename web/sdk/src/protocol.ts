@@ -98,6 +98,7 @@ export interface ModerationState {
   waiting_count: number;
   participants: ListedParticipant[];
   moves: { identity: string; call_id: string }[];
+  pinned_identities?: string[];
 }
 
 export type RefusalReason =

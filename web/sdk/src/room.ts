@@ -416,8 +416,7 @@ export class Room extends EventEmitter<RoomEvents> {
     this.closeReason = error?.reason;
     this.listenerLifetime.abort();
     this.client?.leave();
-    for (const { kind } of Object.values(this.localParticipant.sources))
-      this.localParticipant.publishTrack(kind, null);
+    this.localParticipant.close();
     this.playAudio([]);
     this.isMediaConnected = false;
     this.subscriptions.applySlots([]);

@@ -5,3 +5,8 @@ export function formatCallName(callId: string): string {
   const breakoutName = getBreakoutName(callId);
   return breakoutName === undefined ? "the main call" : `breakout ${breakoutName}`;
 }
+
+/** The page calls its own user "You". */
+export function formatRemoteName(name: string): string {
+  return name.trim().toLowerCase() === "you" ? `${name} (another participant)` : name;
+}
