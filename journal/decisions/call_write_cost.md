@@ -22,6 +22,20 @@ metadata among 240. Concurrent changes share it. S has a limit, and the bucket b
 A call that has written less than 1 MiB beyond its rate stores what 0.3.0 stores. Otherwise the settings' key has version 2, so that a node of 0.3.0 refuses the call instead of
 overlooking a removal in the patch.
 
+## Growth
+
+Concurrent admissions in one `CallStore`, in simulated time. One run each on a saturated machine, so the CPU times are rough.
+
+| Admissions | Bytes written | CPU ms with a copy of the settings per command | With one copy per transaction |
+|---|---|---|---|
+| 200 | 32,783 | 9 | 2 |
+| 500 | 118,805 | 26 | 8 |
+| 2,000 | 1,237,453 | 381 | 80 |
+| 5,000, near the limit | 2,773,522 | 3,072 | 997 |
+
+The bytes per admission stop growing at about 600, once patches start. **The CPU time is not linear:** each command still compares and sums all entries. The limit of 256 KiB bounds that to about 30 ms per transaction.
+Linear time needs commands that return a patch.
+
 ## The results of commands
 
 The head kept every result for 10 s, and refused the 2,049th command, also a removal. It now keeps 32 and those of the last transaction. The store keeps the others in memory.
@@ -29,7 +43,7 @@ The head has the latest request time among the dropped results, and a successor 
 
 ## Priority
 
-Restrictions do not overtake waiting commands, because a moderator's "readmit, remove" must keep its order. Instead the refusals empty the queue at once, and a full transaction is followed without a pause.
+Within a call, restrictions do not overtake waiting commands, because a moderator's "readmit, remove" must keep its order. Instead the refusals empty the queue at once, and a full transaction is followed without a pause.
 
 ## The network
 

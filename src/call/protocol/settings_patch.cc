@@ -52,14 +52,14 @@ std::set<std::string> ListChangedIdentities(const CallSettings& previous, const 
   VisitFieldPairs(previous, current, [&]<typename Field>(const Field& first, const Field& second) {
     if constexpr (kIsIdentityMap<Field>) {
       for (auto left = first.begin(), right = second.begin(); left != first.end() || right != second.end();) {
-        if (right == second.end() || (left != first.end() && left->first < right->first)) {
-          identities.insert((left++)->first);
-        } else if (left == first.end() || right->first < left->first) {
-          identities.insert((right++)->first);
-        } else {
+        if (left != first.end() && right != second.end() && left->first == right->first) {
           if (left->second != right->second) identities.insert(left->first);
           ++left;
           ++right;
+        } else if (right == second.end() || (left != first.end() && left->first < right->first)) {
+          identities.insert((left++)->first);
+        } else {
+          identities.insert((right++)->first);
         }
       }
     }

@@ -42,8 +42,9 @@ Status Apply(Transition& transition, const ClaimCall& command) {
 
 }  // namespace
 
-Result<CallChanges> ApplyCommand(const CallRecord& record, const CallCommand& command, WallTime now) {
-  Transition transition{record, now, command.limits, command.verdict};
+Result<CallChanges> ApplyCommand(const CallRecord& record, const CallCommand& command, WallTime now,
+                                 std::optional<CallSettings>* spare_settings) {
+  Transition transition{record, now, command.limits, command.verdict, spare_settings};
   CallChanges& changes = transition.changes;
   auto& results = changes.head.recent_results;
   if (const auto repeated = std::ranges::find(results, command.id, &RecentResult::command_id);

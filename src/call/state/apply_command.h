@@ -17,8 +17,10 @@ inline constexpr size_t kMaxHostControlSize = 256 << 10;
 inline constexpr TimeDelta kResultRetention = 10s;
 
 // The call's state machine. It is pure, and its cost does not depend on the number of sessions. A command
-// without an effect returns the head unchanged.
-Result<CallChanges> ApplyCommand(const CallRecord& record, const CallCommand& command, WallTime now);
+// without an effect returns the head unchanged. If `spare_settings` has a value, that equals the record's
+// settings, and the command may take it instead of copying them.
+Result<CallChanges> ApplyCommand(const CallRecord& record, const CallCommand& command, WallTime now,
+                                 std::optional<CallSettings>* spare_settings = nullptr);
 
 // Applies the rules of a join without its effects.
 EntryForecast ForecastEntry(const CallRecord& record, const Participant& participant, WallTime now);

@@ -316,7 +316,19 @@ Task<Status> CallStore::ReadRecord() {
 }
 
 Result<CommandResult> CallStore::AddCommand(Batch& batch, const CallCommand& command) {
-  Result<CallChanges> changes = ApplyCommand(working_, command, context_.scheduler.GetWallTime());
+  // The commands of a batch pass one copy of the settings on, since a copy for each would stall the node.
+  std::optional<CallSettings>& batch_settings = batch.changes.settings;
+  const bool had_settings = batch_settings.has_value();
+  Result<CallChanges> changes =
+      ApplyCommand(working_, command, context_.scheduler.GetWallTime(), &batch_settings);
+  if (changes && changes->settings) {
+    batch_settings = std::exchange(changes->settings, std::nullopt);
+    SettingsPatch patch{.identities = ListChangedIdentities(working_.settings, *batch_settings)};
+    patch.excerpt = CreateExcerpt(*batch_settings, patch.identities);
+    patch.ApplyTo(working_.settings);
+  } else if (had_settings && !batch_settings) {
+    batch_settings = working_.settings;
+  }
   if (!changes) return changes.GetError();
   const CommandResult result = changes->result;
   if (changes->head.sequence == working_.head.sequence) return result;

@@ -164,7 +164,7 @@ void RecordReturn(Transition& transition, const Participant& participant) {
                           access->second.IsLaterVisit(participant.move_number) &&
                           !access->second.main_update->mask.IsEmpty();
   if (!ends_move && !ends_visit) return;
-  CallSettings settings = previous;
+  CallSettings settings = transition.CopySettings();
   if (ends_visit) settings.overrides.at(participant.identity).BeginVisit(participant.move_number);
   if (!ends_move) return StoreSettings(transition, std::move(settings));
   Move& move = settings.moves.at(participant.identity);

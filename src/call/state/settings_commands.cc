@@ -101,7 +101,7 @@ Status Apply(Transition& transition, const ChangeSettings& command) {
         transition.record.FindSession(*command.moderator_id)->identity;
   const WallTime now = transition.now;
   CallHead& head = transition.head;
-  CallSettings settings = transition.record.settings;
+  CallSettings settings = transition.CopySettings();
   settings.expiry_time = std::max(settings.expiry_time.value_or(now), now + command.ttl);
   head.expiry_time = std::max(head.expiry_time, *settings.expiry_time);
   const SessionRecord* session = transition.record.FindSession(command.identity);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <utility>
+
 #include "base/result.h"
 #include "call/state/call_changes.h"
 #include "call/state/call_commands.h"
@@ -12,10 +14,15 @@ struct Transition {
   const WallTime now;
   const TenantLimits limits;
   MeetingVerdict verdict;
+  std::optional<CallSettings>* spare_settings = nullptr;  // See `ApplyCommand`.
   CallChanges changes{record.head};
   CallHead& head = changes.head;
 
   uint64_t TakeSequence() { return ++head.sequence; }
+  CallSettings CopySettings() const {
+    if (spare_settings == nullptr || !*spare_settings) return record.settings;
+    return *std::exchange(*spare_settings, std::nullopt);
+  }
   bool ExceedsTenantLimit(const Participant& participant) const {
     return limits.max_participant_count && record.GetOpenSessionCount() >= *limits.max_participant_count &&
            record.IsNewcomer(participant);

@@ -61,6 +61,9 @@ TEST_F(WriteBudgetTest, ExhaustedBudgetRefusesChangesAndNoRestrictionOrJoin) {
   const Error error = ExhaustBudget();
   EXPECT_EQ(error.code, ErrorCode::kResourceExhausted);
   EXPECT_GT(first_.metadata_store.written_size, WriteBudget::kMaxChangeExcess);
+  world_.RunFor(error.retry_after);
+  EXPECT_TRUE(Execute(first_, CreateMetadataChange(0)));
+  ExhaustBudget();
   const Timestamp start_time = first_.node.host.GetNow();
   EXPECT_TRUE(Execute(first_, {CreateJoin(1, "alice")}));
   EXPECT_TRUE(Execute(first_, CreateCommand({SettingsAction::kMute, "alice"})));
@@ -68,8 +71,6 @@ TEST_F(WriteBudgetTest, ExhaustedBudgetRefusesChangesAndNoRestrictionOrJoin) {
   EXPECT_TRUE(Execute(
       first_, CreateCommand({.action = SettingsAction::kUpdateCall, .entry_policy = {.is_locked = true}})));
   EXPECT_LT(first_.node.host.GetNow() - start_time, 500ms);
-  world_.RunFor(error.retry_after);
-  EXPECT_TRUE(Execute(first_, CreateMetadataChange(0)));
   ExhaustBudget();
   EXPECT_TRUE(Execute(first_, CreateCommand({SettingsAction::kEnd})));
 }
@@ -96,6 +97,22 @@ TEST_F(WriteBudgetTest, AdmitsFiveThousandAtOnceAndThenRemoves) {
   for (const std::shared_ptr<Outcome>& outcome : outcomes) ASSERT_TRUE(outcome->value());
   EXPECT_LT(first_.metadata_store.written_size, 5000 * 600);
   EXPECT_EQ(ReadSettings().overrides.size(), 5000);
+}
+
+TEST_F(WriteBudgetTest, RefusedChangeLeavesTheOthersOfItsTransactionIntact) {
+  // The last ones exceed the size of the host controls.
+  for (int index = 0; index < 290; ++index) {
+    first_.Request(CreateCommand({.action = SettingsAction::kUpdateParticipant,
+                                  .identity = std::to_string(index),
+                                  .access = {.metadata = std::string(1000, 'x')}}));
+  }
+  const std::shared_ptr<Outcome> removal = first_.Request(CreateCommand({SettingsAction::kRemove, "rex"}));
+  EXPECT_FALSE(Execute(first_, CreateCommand({.action = SettingsAction::kUpdateParticipant,
+                                              .identity = "last",
+                                              .access = {.metadata = std::string(1000, 'x')}})));
+  EXPECT_TRUE(removal->value());
+  EXPECT_EQ(ReadSettings().overrides.size(), 255);
+  EXPECT_TRUE(ReadSettings().removals.contains("rex"));
 }
 
 TEST_F(WriteBudgetTest, AdmitsTwoThousandOneByOne) {
