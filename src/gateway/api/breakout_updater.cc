@@ -18,8 +18,9 @@ struct RelatedChangeRequest {
 
   CallId call_id;
   ChangeSettings change;
+  uint64_t request_id = 0;  // See `ExecuteCommand`.
 
-  RONDE_SERIALIZE(call_id, change)
+  RONDE_SERIALIZE(call_id, change, request_id)
 };
 
 // Outlasts a commit that waits for the failover of a controller.
@@ -49,7 +50,7 @@ BreakoutUpdater::BreakoutUpdater(const ControllerContext& context, SettingsPubli
     : context_(context), publisher_(publisher), remote_cells_(remote_cells), tasks_(context.scheduler) {
   handlers_.push_back(context.messenger.RegisterRequestHandler<RelatedChangeRequest>(
       [this](const MessageSender&, const RelatedChangeRequest& request, const auto& responder) {
-        tasks_.AddTask(RunChange(request.call_id, request.change), responder);
+        tasks_.AddTask(RunChange(request.call_id, request.change, request.request_id), responder);
       }));
   handlers_.push_back(context.messenger.RegisterHandler<PendingUpdatesMessage>(
       [this](const MessageSender&, const PendingUpdatesMessage& message) {
@@ -126,10 +127,10 @@ Task<Result<std::map<std::string, uint64_t>>> BreakoutUpdater::InspectDestinatio
   co_return return_numbers;
 }
 
-Task<Status> BreakoutUpdater::PropagateChange(CallId call_id, ChangeSettings change,
-                                              CommandResponse response) {
+Task<Status> BreakoutUpdater::PropagateChange(CallId call_id, ChangeSettings change, CommandResponse response,
+                                              uint64_t request_id) {
   if (IsBreakout(call_id) && IsOwnedByMainCall(change)) {
-    RelatedChangeRequest request{CallId(GetMainCallId(call_id)), change};
+    RelatedChangeRequest request{CallId(GetMainCallId(call_id)), change, request_id};
     request.change.is_relayed = true;
     request.change.moderator_id.reset();
     request.change.moderator_identity = response.result.moderator_identity;
@@ -147,15 +148,16 @@ Task<Status> BreakoutUpdater::PropagateChange(CallId call_id, ChangeSettings cha
   co_return kOk;
 }
 
-Task<Result<BreakoutUpdater::Updates>> BreakoutUpdater::RunChange(CallId call_id, ChangeSettings change) {
+Task<Result<BreakoutUpdater::Updates>> BreakoutUpdater::RunChange(CallId call_id, ChangeSettings change,
+                                                                  uint64_t request_id) {
   const CommandRequest::Action action = change;
-  const Result<CommandResponse> response = co_await ExecuteCommand(context_, call_id, action);
+  const Result<CommandResponse> response = co_await ExecuteCommand(context_, call_id, action, request_id);
   if (!response) co_return response.GetError();
   CallSettingsNotice notice{call_id};
   (response->is_excerpt ? notice.excerpt.emplace() : notice.settings) = response->settings;
   const Task<std::vector<NodeId>> publication = publisher_.PublishSettings(notice);
   Status status = kOk;
-  if (change.is_relayed) status = co_await PropagateChange(call_id, change, *response);
+  if (change.is_relayed) status = co_await PropagateChange(call_id, change, *response, request_id);
   const std::vector<NodeId> unreachable_nodes = co_await publication;
   if (!status) co_return status.GetError();
   if (!unreachable_nodes.empty()) {

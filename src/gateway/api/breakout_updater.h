@@ -17,7 +17,8 @@ class BreakoutUpdater {
   // moderator's move. Otherwise returns `ChangeSettings::return_numbers`.
   Task<Result<std::map<std::string, uint64_t>>> InspectDestinations(CallId call_id, ChangeSettings change);
   // Call with the `response` to the commit of `change`. Succeeds once the change holds in the related calls.
-  Task<Status> PropagateChange(CallId call_id, ChangeSettings change, CommandResponse response);
+  Task<Status> PropagateChange(CallId call_id, ChangeSettings change, CommandResponse response,
+                               uint64_t request_id);
 
  private:
   using Updates = std::vector<BreakoutUpdate>;
@@ -27,7 +28,7 @@ class BreakoutUpdater {
   template <typename Request>
   Task<Result<typename Request::Response>> SendToHome(Request request, bool may_create);
   // In the call's home: commits `change`, and waits for the call's edges and, in a main call, its breakouts.
-  Task<Result<Updates>> RunChange(CallId call_id, ChangeSettings change);
+  Task<Result<Updates>> RunChange(CallId call_id, ChangeSettings change, uint64_t request_id);
   // Returns the error of each identity whose update stays pending.
   Task<std::map<std::string, Error>> DeliverUpdates(CallId call_id, Updates updates);
 

@@ -325,7 +325,7 @@ CallRoutes::Response CallRoutes::ApplyChange(ChangeSettings change, ApiRequest a
   if (response->result.recording_id)
     recording_service_.WaitForStop(*response->result.recording_id, stops.CreateCallback());
   const Task<Status> propagation =
-      breakout_updater_.PropagateChange(request->call_id, request->change, *response);
+      breakout_updater_.PropagateChange(request->call_id, request->change, *response, api_request.request_id);
   CallSettingsNotice notice{request->call_id};
   (response->is_excerpt ? notice.excerpt.emplace() : notice.settings) = response->settings;
   // The excerpt of one command lacks the identities of the others.

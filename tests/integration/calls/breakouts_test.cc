@@ -117,6 +117,31 @@ TEST_F(BreakoutsTest, RemovalFromABreakoutHoldsInTheMainCallUntilEitherReadmits)
   }
 }
 
+TEST_F(BreakoutsTest, DelayedAttemptInABreakoutDoesNotUndoALaterRemoval) {
+  ScriptedParticipant& eve = Join("eve", 1);
+  Move("eve", kMain, kFirst);
+  HttpRequest readmission{"POST", "/v1/calls/" + kFirst + "/participants/eve/readmit",
+                          "Bearer " + cluster_.GetEndpoints().keys.api_key};
+  readmission.request_id = 7;
+  EXPECT_EQ(SendRequest(readmission).status, 200);
+  Post(kMain, "/participants/eve/remove");
+  EXPECT_EQ(SendRequest(readmission).status, 200);
+  eve.Connect(2, /*uses_join_token=*/true);
+  EXPECT_EQ(WaitForEviction(eve), "removed");
+}
+
+TEST_F(BreakoutsTest, EndOfTheMainCallStopsTheRecordingOfABreakout) {
+  Join("gus", 1);
+  Move("gus", kMain, kFirst);
+  const json::value recording = RequestJson("POST", "/v1/recordings", R"({"call_id": "call.breakout-1"})");
+  world_.RunFor(3s);
+  Post(kMain, "/end");
+  EXPECT_EQ(
+      RequestJson("GET", fmt::format("/v1/recordings/{}", recording.at("recording_id").as_string().c_str()))
+          .at("stop_reason"),
+      "call_ended");
+}
+
 TEST_F(BreakoutsTest, ChangeOfABreakoutWithoutAMoveLeavesTheMainCallAlone) {
   ScriptedParticipant& eve = Join("eve", 1);
   Patch(kFirst, "eve", R"({"is_moderator": true})");
