@@ -126,6 +126,12 @@ Status Apply(Transition& transition, const JoinCall& command) {
     return Error{ErrorCode::kConflict, "the session of this join was closed before the join was answered"};
   if (const Status status = MarkDialAsAnswered(transition, participant.id); !status) return status;
   transition.head.credentials.AddCredentials(command.credentials);
+  // A removal after the meeting needs the PIN's hash. The head also keeps the call in its home, so this is
+  // bounded.
+  constexpr TimeDelta kMaxPinRetention = 24h;
+  transition.head.expiry_time =
+      std::max(transition.head.expiry_time,
+               std::min(command.credentials.pin_expiry_time, transition.now + kMaxPinRetention));
 
   uint64_t move_number = participant.move_number;
   uint64_t closed_move_number = 0;

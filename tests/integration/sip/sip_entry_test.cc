@@ -7,6 +7,7 @@
 #include "media/stamp/frame_stamp.h"
 #include "rtc/rtp/rtp_packet.h"
 #include "rtc/sip/sip_credentials.h"
+#include "testing/known_issue.h"
 #include "tests/integration/api/api_test_support.h"
 #include "tests/integration/calls/rtmp_server_test_support.h"
 #include "tests/integration/sip/sip_room_test_support.h"
@@ -214,6 +215,39 @@ TEST_F(SipEntryTest, KeyMutesThroughAFailureAndDoesNotUndoTheMuteOfAModerator) {
   }
 }
 
+TEST_F(SipEntryTest, KnownIssueAnAnnouncedMuteSurvivesAPartition) {
+  ScriptedRoom& phone = AddRoom();
+  ASSERT_EQ(DialEntry(phone, fmt::format("sip:*{}@node", IssuePin())).status, 200);
+  world_.RunFor(3s);
+  for (int index = 0; index < kNodeCount; ++index) {
+    world_.GetNetwork().SetPartitioned(cluster_.GetNodeHost(1), cluster_.GetControlHost(index), true);
+    if (index != 1)
+      world_.GetNetwork().SetPartitioned(cluster_.GetNodeHost(1), cluster_.GetNodeHost(index), true);
+  }
+  phone.frames.clear();
+  SendKeyEvents(phone, "*6");
+  world_.RunFor(200ms);
+  const bool is_announced = phone.CountAudiblePackets() > 0;
+  world_.RunFor(4s);
+  const json::value sources =
+      RequestJson("GET", "/v1/calls/call/participants").at_pointer("/participants/0/sources");
+  ExpectKnownIssue("CONN-3", !is_announced || std::ranges::count(sources.as_array(), "microphone") == 0);
+}
+
+TEST_F(SipEntryTest, KnownIssueRemovalAfterTheMeetingOutlastsAUsedToken) {
+  ScriptedParticipant& guest = Join("guest", 1);
+  guest.SendMessage(R"({"type": "leave"})");
+  world_.RunFor(2 * kHeadRetention);
+  RequestJson("POST", "/v1/calls/call/participants/guest/remove");
+  const auto read_value = [&](std::string_view prefix) {
+    return world_.GetMetadataService().ReadRange({GetCallKey(prefix, "call")}).at(0).value;
+  };
+  const Removal removal =
+      CallSettingsFormat::Decode(read_value(kCallSettingsPrefix), "settings")->removals.at("guest");
+  // The token lasts for 100 hours.
+  ExpectKnownIssue("CORE-103", removal.credentials.expiry_time > client_host_.GetWallTime() + 99h);
+}
+
 TEST_F(SipEntryTest, AnnouncesAnAudioFeedAndAStreamOnceToEachCallerWhoIsInside) {
   const std::string uri = fmt::format("sip:*{}@node", IssuePin());
   const auto dial_room = [&]() -> ScriptedRoom& {
@@ -313,6 +347,7 @@ TEST_F(SipEntryTest, RemovalOfACallerWhoHasHungUpRefusesEachUsedPinAndNoNewOne) 
     rooms_.back().SendRequest(rooms_.back().CreateRequest("BYE"));
     world_.RunFor(300ms);
   }
+  world_.RunFor(2 * kHeadRetention);
   RequestJson("POST", "/v1/calls/call/participants/" + identity + "/remove");
   for (const std::string& pin : pins) EXPECT_FALSE(is_admitted(pin));
   EXPECT_TRUE(is_admitted(IssuePin()));
