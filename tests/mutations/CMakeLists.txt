@@ -52,8 +52,7 @@ add_mutation_test(
   call/controller/call_controller.cc "ApplySettings(record->settings)" "static_cast<void>(record)")
 add_mutation_test(
   binding_in_join integration_test FirstAdmissionTest.MeetingCountsIfItsOnlyNodeCrashes
-  call/state/meeting_commands.cc "AddRecordedEntry(transition, session, has_media)"
-  "static_cast<void>(0)")
+  call/state/meeting_commands.cc "AddRecordedEntry(transition, session, has_media)" "static_cast<void>(0)")
 add_mutation_test(
   webhook_acknowledgement integration_test WebhookTest.SuccessorDeliversQueueAndEndOfCallThatHadOneNode
   gateway/webhook/outbox_shard.cc "if (status) deleter.AddKeys" "deleter.AddKeys")
@@ -234,7 +233,7 @@ add_random_faults_test(
   ended_session admission call/controller/call_coordinator.cc
   "if (presence_.HasLeft(participant.id)) return Verdict::kEnded;" "return Verdict::kAccepted;")
 add_random_faults_test(end_stops_recording recording call/state/settings_commands.cc
-                       "StopActiveRecording(transition, StopReason::kCallEnded, now);" "")
+                       "StopActiveRecording(transition, StopReason::kCallEnded, transition.now);" "")
 add_random_faults_test(stored_mute moderation call/state/settings_commands.cc "if (command.is_muted)"
                        "if (false)")
 add_random_faults_test(

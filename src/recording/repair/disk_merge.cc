@@ -59,16 +59,16 @@ Task<Result<std::vector<StoredSegments>>> FindLocalEnds(RecordingContext& contex
   for (const LedgerId& ledger_id : files.ledger_ids) {
     const Ledger* ledger = record.FindLedger(ledger_id);
     // A writer of this generation has registered with this store, which has therefore lost nothing of it. But
-    // a recovery may have asked this node while it ran with another disk.
-    if (record.deletion_time ||
-        (ledger != nullptr && ledger->writer != NodeIdentity() && ledger->state != LedgerState::kRecovered &&
-         GetGeneration(ledger->writer.incarnation) == context.GetClusterGeneration()))
-      continue;
+    // a recovery that is final may have asked this node while it ran with another disk.
+    const bool is_current = ledger != nullptr && ledger->writer != NodeIdentity() &&
+                            GetGeneration(ledger->writer.incarnation) == context.GetClusterGeneration();
+    if (record.deletion_time || (is_current && !(ledger->HasFailed() && ledger->IsFinal()))) continue;
     const Result<uint32_t> end_index = co_await files.ledger_files.FindEndIndex(ledger_id, 0);
     if (!end_index) co_return end_index.GetError();
     const Result<bool> is_confirmed = co_await files.ledger_files.HasConfirmation(ledger_id, *end_index);
     if (!is_confirmed) co_return is_confirmed.GetError();
-    ends.push_back({ledger_id, *end_index, *is_confirmed});
+    const StoredSegments segments{ledger_id, *end_index, *is_confirmed};
+    if (!is_current || !ContainsSegments(record, segments)) ends.push_back(segments);
   }
   co_return ends;
 }

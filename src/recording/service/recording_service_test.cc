@@ -39,7 +39,8 @@ TEST_F(RecordingServiceTest, WritesNoMetadataPerSegment) {
   EXPECT_EQ(cluster.GetCounter("recording_segments_saved"), 60);
   cluster.StopRecording(0, id);
   EXPECT_EQ(
-      world.GetMetadataService().ReadRange({.key = "recordings/", .is_prefix = true}).at(0).value.size(), 98);
+      world.GetMetadataService().ReadRange({.key = "recordings/", .is_prefix = true}).at(0).value.size(),
+      104);
 }
 
 TEST_F(RecordingServiceTest, WaitForStopDoesNotStopActiveRecording) {
