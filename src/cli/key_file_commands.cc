@@ -1,6 +1,8 @@
 #include "cli/key_file_commands.h"
 
+#include <fcntl.h>
 #include <fmt/ranges.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -17,18 +19,56 @@ namespace {
 using Path = std::filesystem::path;
 
 Result<int> GenerateKeyFile(const Path& path) {
-  if (std::filesystem::exists(path)) {
+  // Of concurrent commands, only one creates the file.
+  if (!FileDescriptor(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600)).IsValid()) {
+    if (errno != EEXIST) return MakeSystemError("write", path.native());
     return Error(ErrorCode::kConflict,
                  fmt::format("{} exists, and new keys would lock its cluster out", path.native()));
   }
   const Status status = WriteWholeFile(path, FormatClusterKeys(GenerateClusterKeys()), 0600);
-  if (!status) return status.GetError();
-  return 0;
+  if (status) return 0;
+  unlink(path.c_str());
+  return status.GetError();
+}
+
+// Waits for an exclusive lock on the file at `path`, which lasts until the descriptor is closed.
+Result<FileDescriptor> LockKeyFile(const std::string& path, struct stat& attributes) {
+  while (true) {
+    FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+    if (!file.IsValid()) return MakeSystemError("read", path);
+    struct stat locked{};
+    if (flock(file.GetValue(), LOCK_EX) != 0 || fstat(file.GetValue(), &locked) != 0 ||
+        stat(path.c_str(), &attributes) != 0)
+      return MakeSystemError("lock", path);
+    // The previous holder may have replaced the file.
+    if (locked.st_dev == attributes.st_dev && locked.st_ino == attributes.st_ino) return file;
+  }
+}
+
+// Keeps the owner and mode in `attributes`, so that the service user can always read the file. Through a
+// symbolic link, it replaces the target.
+Status ReplaceKeyFile(const std::string& path, std::string_view text, const struct stat& attributes) {
+  std::error_code error;
+  const Path target = std::filesystem::canonical(path, error);
+  if (error)
+    return Error{ErrorCode::kUnavailable, fmt::format("cannot resolve {}: {}", path, error.message())};
+  const std::string new_path = target.native() + ".ronde-new";
+  Status status = WriteWholeFile(new_path, text, 0600);
+  if (status && (chown(new_path.c_str(), attributes.st_uid, attributes.st_gid) != 0 ||
+                 chmod(new_path.c_str(), attributes.st_mode) != 0))
+    status = MakeSystemError("keep the owner and mode of", path);
+  if (status && rename(new_path.c_str(), target.c_str()) != 0) status = MakeSystemError("write", path);
+  if (status) return SyncDirectory(target.parent_path());
+  unlink(new_path.c_str());
+  return status;
 }
 
 // Prints the operator's next step to `output`.
 Result<int> EditKeyFile(const std::string& path, const std::function<Status(ClusterKeys&)>& edit,
                         std::FILE* output = stdout) {
+  struct stat attributes{};
+  const Result<FileDescriptor> lock = LockKeyFile(path, attributes);
+  if (!lock) return lock.GetError();
   Result<ClusterKeys> keys = LoadClusterKeys(path);
   if (!keys) return keys.GetError();
   if (const Status status = edit(*keys); !status) return status.GetError();
@@ -37,13 +77,7 @@ Result<int> EditKeyFile(const std::string& path, const std::function<Status(Clus
     return Error{ErrorCode::kResourceExhausted,
                  fmt::format("{} would exceed the limit of {} bytes", path, TomlReader::kMaxDocumentSize)};
   }
-  // The service user must still be able to read the file.
-  struct stat attributes{};
-  if (stat(path.c_str(), &attributes) != 0) return MakeSystemError("stat", path);
-  if (const Status status = WriteWholeFile(path, text, 0600); !status) return status.GetError();
-  if (chown(path.c_str(), attributes.st_uid, attributes.st_gid) != 0 ||
-      chmod(path.c_str(), attributes.st_mode) != 0)
-    return MakeSystemError("restore the owner and mode of", path);
+  if (const Status status = ReplaceKeyFile(path, text, attributes); !status) return status.GetError();
   fmt::print(output, "Copy {} to every node and monitor. Each then logs: keys loaded fingerprint={}\n", path,
              ComputeKeyFingerprint(*keys));
   return 0;
