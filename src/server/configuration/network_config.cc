@@ -4,12 +4,11 @@
 
 #include <algorithm>
 #include <boost/algorithm/string/case_conv.hpp>
-#include <boost/algorithm/string/trim.hpp>
 #include <boost/url/parse.hpp>
 #include <regex>
 
-#include "platform/files.h"
 #include "platform/tls_client.h"
+#include "server/configuration/secret_file.h"
 
 namespace ronde {
 namespace {
@@ -114,8 +113,8 @@ TurnConfig ReadTurnConfig(TomlReader& reader, const Path& directory) {
   if (turn.urls.empty()) reader.ReportError("turn_secret_file", "needs turn_urls");
   turn.credential_lifetime = 1s * reader.ReadInteger("turn_credential_lifetime_s", kMinCredentialLifetimeS,
                                                      kMaxCredentialLifetimeS, turn.credential_lifetime / 1s);
-  const Result<std::string> secret = ReadWholeFile(directory / reader.ReadString("turn_secret_file"));
-  if (secret) turn.secret = boost::trim_copy(*secret);
+  const Result<std::string> secret = ReadSecretFile(directory / reader.ReadString("turn_secret_file"));
+  if (secret) turn.secret = *secret;
   if (turn.secret.empty() && reader.HasKey("turn_secret_file"))
     reader.ReportError("turn_secret_file", secret ? "the file is empty" : secret.GetError().message);
   return turn;

@@ -7,6 +7,7 @@
 
 #include "gateway/sip/room_network.h"
 #include "platform/files.h"
+#include "server/configuration/secret_file.h"
 
 namespace ronde {
 namespace {
@@ -38,8 +39,9 @@ DialPolicy ReadDialPolicy(TomlReader& reader, const std::filesystem::path& direc
     return policy;
   policy.realm = reader.ReadString("sip_dial_realm");
   policy.credentials.username = reader.ReadString("sip_dial_username");
-  const Result<std::string> password = ReadWholeFile(directory / reader.ReadString("sip_dial_password_file"));
-  if (password) policy.credentials.password = boost::trim_copy(*password);
+  const Result<std::string> password =
+      ReadSecretFile(directory / reader.ReadString("sip_dial_password_file"));
+  if (password) policy.credentials.password = *password;
   if (policy.credentials.password.empty() && reader.HasKey("sip_dial_password_file"))
     reader.ReportError("sip_dial_password_file",
                        password ? "the file is empty" : password.GetError().message);

@@ -2,10 +2,8 @@
 
 #include <fmt/format.h>
 
-#include <boost/algorithm/string/trim.hpp>
-
 #include "base/auth/tenant_settings.h"
-#include "platform/files.h"
+#include "server/configuration/secret_file.h"
 
 namespace ronde {
 
@@ -14,9 +12,9 @@ std::optional<WebhookConfig> ReadWebhookConfig(TomlReader& reader, const std::fi
   WebhookConfig config{reader.ReadString("webhook_url")};
   if (reader.HasKey("webhook_url") && !IsEncryptedOrLoopbackUrl(config.url))
     reader.ReportError("webhook_url", "must be an https: URL, or an http: URL of a loopback address");
-  const Result<std::string> text = ReadWholeFile(directory / reader.ReadString("webhook_secret_file"));
+  const Result<std::string> text = ReadSecretFile(directory / reader.ReadString("webhook_secret_file"));
   if (!reader.HasKey("webhook_secret_file")) return config;
-  if (text) config.secret = boost::trim_copy(*text);
+  if (text) config.secret = *text;
   if (config.secret.size() < kMinWebhookSecretSize) {
     reader.ReportError("webhook_secret_file",
                        text ? fmt::format("the secret has {} bytes, expected at least {}",
