@@ -32,6 +32,15 @@ constexpr CurlLong kMinBytesPerSecond = 4096;
 constexpr CurlLong kStallTimeoutSeconds = 30;
 constexpr int kOkStatus = 200;
 constexpr int kRangeNotSatisfiable = 416;
+// The region of a bucket that names none.
+constexpr const char* kDefaultRegion = "us-east-1";
+constexpr size_t kMaxRegionSize = 256;
+
+// A region becomes part of a request header.
+bool IsValidRegion(std::string_view region) {
+  return !region.empty() && region.size() <= kMaxRegionSize &&
+         std::ranges::all_of(region, boost::urls::unreserved_chars);
+}
 
 size_t AppendToBody(char* data, size_t size, size_t count, void* body) {
   Bytes& bytes = *static_cast<Bytes*>(body);
@@ -102,6 +111,21 @@ void S3Client::RunOperation(Callback<T> callback, Operation operation) {
 }
 
 Result<S3Client::Response> S3Client::SendRequest(const Request& request) {
+  std::unique_lock lock(region_mutex_);
+  const std::string first_region = region_;
+  lock.unlock();
+  std::string region = first_region;
+  Result<Response> response = SendSignedRequest(request, region);
+  if (region == first_region) return response;
+  const std::string second_region = region;
+  Result<Response> repetition = SendSignedRequest(request, region);
+  if (!repetition && repetition.GetError().code != ErrorCode::kNotFound) return response;
+  lock.lock();
+  region_ = second_region;
+  return repetition;
+}
+
+Result<S3Client::Response> S3Client::SendSignedRequest(const Request& request, std::string& region) {
   const std::string url = GetLocation(request.key) + FormatQuery(request.query);
   const auto make_error = [&](ErrorCode code, std::string_view cause) {
     return Error{code, fmt::format("{} {}: {}", request.method, GetLocation(request.key), cause)};
@@ -122,7 +146,7 @@ Result<S3Client::Response> S3Client::SendRequest(const Request& request) {
     curl_easy_setopt(handle, CURLOPT_POSTFIELDS, request.body.empty() ? "" : AsText(request.body).data());
     curl_easy_setopt(handle, CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(request.body.size()));
   }
-  curl_easy_setopt(handle, CURLOPT_AWS_SIGV4, fmt::format("aws:amz:{}:s3", config_.region).c_str());
+  curl_easy_setopt(handle, CURLOPT_AWS_SIGV4, fmt::format("aws:amz:{}:s3", region).c_str());
   curl_easy_setopt(handle, CURLOPT_USERNAME, config_.access_key_id.c_str());
   curl_easy_setopt(handle, CURLOPT_PASSWORD, config_.secret_access_key.c_str());
   if (!config_.authority_file.empty())
@@ -159,6 +183,11 @@ Result<S3Client::Response> S3Client::SendRequest(const Request& request) {
       status / 100 == 2 && request.method != std::string_view("POST") ? Xml() : ParseXml(response.body);
   const std::string code = error.get("Error.Code", "");
   if ((status / 100 == 2 && code.empty()) || status == kRangeNotSatisfiable) return response;
+  if (code == "AuthorizationHeaderMalformed" || code == "InvalidRegion") {
+    std::string expected_region = get_header("x-amz-bucket-region");
+    if (expected_region.empty()) expected_region = error.get("Error.Region", kDefaultRegion);
+    if (IsValidRegion(expected_region)) region = std::move(expected_region);
+  }
   return make_error(
       code == "NoSuchKey" || code == "NoSuchUpload" ? ErrorCode::kNotFound : ErrorCode::kUnavailable,
       fmt::format("status={} code={:?} message={:?}", status, code, error.get("Error.Message", "")));

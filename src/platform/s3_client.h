@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <map>
+#include <mutex>
 #include <set>
 
 #include "base/io/object_store.h"
@@ -13,7 +14,7 @@ namespace ronde {
 struct S3Config {
   // Of the bucket, without a trailing '/': "https://host/bucket" or "https://bucket.host".
   std::string url;
-  std::string region;
+  std::string region;  // Of the first signature. A bucket in another region names its own.
   std::string access_key_id;
   std::string secret_access_key;
   std::string authority_file;         // Empty selects the system's certificate authorities.
@@ -60,11 +61,16 @@ class S3Client : public ObjectStore {
   // Runs `operation` on one of the threads.
   template <typename T, typename Operation>
   void RunOperation(Callback<T> callback, Operation operation);
+  // Repeats a request once if the bucket is in another region, and signs later ones for that region.
   Result<Response> SendRequest(const Request& request);
+  // Replaces `region` if the store has refused the signature for it.
+  Result<Response> SendSignedRequest(const Request& request, std::string& region);
   Status DeleteVersions(const std::string& key);
 
   EventLoop& loop_;
   const S3Config config_;
+  std::mutex region_mutex_;
+  std::string region_ = config_.region;  // Guarded by `region_mutex_`.
   size_t pending_count_ = 0;
   std::atomic<bool> is_stopping_ = false;
   std::map<std::string, std::unique_ptr<S3Client>> other_buckets_;

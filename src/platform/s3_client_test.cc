@@ -86,6 +86,51 @@ TEST_F(S3RangeTest, ReturnsNothingBeyondTheEndOfTheObject) {
   EXPECT_EQ(ReadRange(12, 416, "<Error><Code>InvalidRange</Code></Error>", "bytes */10"), "");
 }
 
+// Refuses each signature for another region than `region_`, with `refusal_`.
+class S3RegionTest : public testing::Test, public HttpService {
+ protected:
+  void HandleRequest(HttpRequest request, HttpResponder responder) override {
+    ++request_count_;
+    const bool is_valid = request.authorization.find("/" + region_ + "/s3/") != std::string::npos;
+    responder(is_valid ? HttpResponse{.status = 204} : refusal_);
+  }
+  void AcceptWebSocket(std::string_view, std::unique_ptr<WebSocket>) override {}
+
+  bool DeleteObject(const std::string& bucket) {
+    std::optional<Status> status;
+    client_.OpenBucket(origin_ + bucket).DeleteObject("a", [&](const Status& result) { status = result; });
+    return loop_.RunUntil([&] { return status.has_value(); }, 60s) && status->IsOk();
+  }
+
+  std::string region_ = "ap-south-1";
+  HttpResponse refusal_{.status = 400, .body = "<Error><Code>AuthorizationHeaderMalformed</Code></Error>"};
+  int request_count_ = 0;
+
+ private:
+  EventLoop loop_;
+  const std::unique_ptr<HttpServer> server_ =
+      *HttpServer::Start(loop_, *SocketAddress::Parse("127.0.0.1:0"), *this);
+  const std::string origin_ = "http://" + server_->GetLocalAddress().ToString();
+  S3Client client_{loop_, {origin_ + "/current", "eu-west-1", "id", "secret"}};
+};
+
+TEST_F(S3RegionTest, SignsForTheRegionThatAFormerBucketNames) {
+  refusal_.headers = {{"x-amz-bucket-region", region_}};
+  EXPECT_TRUE(DeleteObject("/first"));
+  EXPECT_TRUE(DeleteObject("/first"));
+  EXPECT_EQ(request_count_, 3);
+  refusal_ = {.status = 400,
+              .body = "<Error><Code>AuthorizationHeaderMalformed</Code><Region>ap-south-1</Region></Error>"};
+  EXPECT_TRUE(DeleteObject("/second"));
+}
+
+TEST_F(S3RegionTest, TriesOnlyTheDefaultRegionIfTheBucketNamesNone) {
+  EXPECT_FALSE(DeleteObject("/former"));
+  EXPECT_EQ(request_count_, 2);
+  region_ = "us-east-1";
+  EXPECT_TRUE(DeleteObject("/former"));
+}
+
 TEST(S3AddressTest, OpensAFormerUrlAsTheConfiguredBucket) {
   EventLoop loop;
   S3Client client(loop, {.url = "http://127.0.0.1/new", .former_urls = {"http://127.0.0.1/old"}});
