@@ -55,7 +55,8 @@ Result<int> RestoreCluster(const ApiOptions& options, const NodeLists& lists) {
       return options.PrintResult(
           *progress,
           "The recording catalog is complete. The backup's short PINs are suspended until they "
-          "are confirmed: see \"ronde sip confirm --help\".\n");
+          "are confirmed: see \"ronde sip confirm --help\". Earlier join tokens and SIP credentials are "
+          "revoked, and long PINs need a rotation of token_key.\n");
     }
     if (progress->at("merging_nodes").as_array().empty()) {
       return Error{

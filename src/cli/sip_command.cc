@@ -19,8 +19,8 @@ Result<int> PrintSecret(const SipOptions& options, bool is_pin) {
   const Result<ClusterKeys> keys = options.client.LoadKeys();
   if (!keys) return keys.GetError();
   JoinClaims claims = options.claims;
-  claims.expiry_time =
-      std::chrono::floor<TimeDelta>(std::chrono::system_clock::now()) + options.lifetime_s * 1s;
+  claims.issue_time = std::chrono::floor<TimeDelta>(std::chrono::system_clock::now());
+  claims.expiry_time = *claims.issue_time + options.lifetime_s * 1s;
   if (is_pin) {
     fmt::print("{}\n", CreateSipPin(call_id, claims.expiry_time, keys->token_key));
     return 0;

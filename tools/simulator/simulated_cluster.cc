@@ -149,23 +149,23 @@ void SimulatedCluster::StartNode(int node_index) {
       .bfcp_listeners = {.udp = process.bfcp_socket.get(), .port = kBfcpPort}};
   WebhookTransport* webhook_transport = create_webhook_transport_ ? create_webhook_transport_(host) : nullptr;
   process.node.emplace(
-      NodeConfig{
-          .node_id = static_cast<NodeId>(node_index),
-          .zone = fmt::format("zone-{}", layout_.GetZoneOfNode(node_index)),
-          .cell_name = directory_ && !cells_without_settings_.contains(layout_.GetCellOfNode(node_index))
-                           ? layout_.GetCell(layout_.GetCellOfNode(node_index)).name
-                           : "",
-          .public_url = "http://" + host.GetAddress(kHttpPort).ToString(),
-          .peer_address = host.GetAddress(kPeerPort),
-          .monitor_addresses = control_plane.GetMonitorAddresses(),
-          .encoder_slots = config_.encoder_slots,
-          .encoder_kind = EncoderKind::kSynthetic,
-          .burn_ns_per_pixel = config_.burn_ns_per_pixel,
-          .mix_observer = CopySpeechStamps,
-          .placement = config_.GetNodePlacement(),
-          .webhook_url = webhook_transport != nullptr ? std::string(kWebhookUrl) : "",
-          .webhook_secret = std::string(kWebhookSecret),
-          .recording_retention = config_.recording_retention},
+      NodeConfig{.node_id = static_cast<NodeId>(node_index),
+                 .zone = fmt::format("zone-{}", layout_.GetZoneOfNode(node_index)),
+                 .cell_name = directory_ && !nodes_without_cell_setting_.contains(node_index) &&
+                                      !cells_without_settings_.contains(layout_.GetCellOfNode(node_index))
+                                  ? layout_.GetCell(layout_.GetCellOfNode(node_index)).name
+                                  : "",
+                 .public_url = "http://" + host.GetAddress(kHttpPort).ToString(),
+                 .peer_address = host.GetAddress(kPeerPort),
+                 .monitor_addresses = control_plane.GetMonitorAddresses(),
+                 .encoder_slots = config_.encoder_slots,
+                 .encoder_kind = EncoderKind::kSynthetic,
+                 .burn_ns_per_pixel = config_.burn_ns_per_pixel,
+                 .mix_observer = CopySpeechStamps,
+                 .placement = config_.GetNodePlacement(),
+                 .webhook_url = webhook_transport != nullptr ? std::string(kWebhookUrl) : "",
+                 .webhook_secret = std::string(kWebhookSecret),
+                 .recording_retention = config_.recording_retention},
       node.keys,
       NodeEnvironment{host,
                       *process.webrtc_server,

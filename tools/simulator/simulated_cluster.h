@@ -74,6 +74,8 @@ class SimulatedCluster : public ClusterDriver {
   void RemoveWebhook() { create_webhook_transport_ = nullptr; }
   // Gives the cell's nodes and monitors their settings back, for their next starts.
   void AddCellSettings(int cell_index);
+  // Only that node lacks the setting `cell`, from its next start on.
+  void RemoveCellSetting(int node_index) { nodes_without_cell_setting_.insert(node_index); }
 
   // Restores the first cell's etcd. The nodes keep running. Recordings are then unavailable until POST
   // /v1/cluster/restore has completed.
@@ -145,6 +147,7 @@ class SimulatedCluster : public ClusterDriver {
   std::optional<SimulatedDirectory> directory_;       // Absent with one cell.
   std::deque<SimulatedControlPlane> control_planes_;  // By cell.
   std::deque<NodeHost> nodes_;
+  std::set<int> nodes_without_cell_setting_;
   std::set<int> cells_without_settings_;
   std::map<int, WorkloadEvent> region_partitions_;  // Of `SetRegionPartitioned`.
   std::optional<simulation::SimulatedMetadataService::Snapshot> metadata_backup_;

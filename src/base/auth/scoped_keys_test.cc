@@ -103,5 +103,19 @@ TEST_F(ScopedKeyTest, CutoffRevokesAScopedKeysTokens) {
   EXPECT_EQ(VerifyToken({.call_id = "a", .issue_time = kNow}, kSecret, "app", &cutoff), "a");
 }
 
+TEST_F(ScopedKeyTest, KeyFromAfterTheCutoffNeedsNoIssueTime) {
+  ASSERT_TRUE(AddScopedKey(keys_, {"old", std::string(kSecret), "", {Scope::kTokens}}));
+  TokenCutoff cutoff{kNow - 1min, ListKeyFingerprints(ClusterKeyRings(keys_).token_key),
+                     /*covers_all_credentials=*/true};
+  const std::string new_secret(32, 'n');
+  ASSERT_TRUE(AddScopedKey(keys_, {"new", new_secret, "", {Scope::kTokens}}));
+  keys_.token_key = std::string(32, 't');
+  EXPECT_EQ(VerifyToken({"a"}, new_secret, "new", &cutoff), "a");
+  EXPECT_THAT(VerifyToken({"a"}, kSecret, "old", &cutoff), HasSubstr("replace the key with name=old"));
+  // Such a cutoff does not show which scoped keys are older.
+  cutoff.covers_all_credentials = false;
+  EXPECT_THAT(VerifyToken({"a"}, new_secret, "new", &cutoff), HasSubstr("revoked"));
+}
+
 }  // namespace
 }  // namespace ronde

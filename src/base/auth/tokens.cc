@@ -21,6 +21,8 @@ constexpr size_t kMaxJoinTokenSize = 8192;
 constexpr double kMaxUnixSeconds = 253'402'300'799;  // The end of the year 9999.
 // Tolerates an issuer whose clock is ahead when it sets "nbf" to its current time.
 constexpr TimeDelta kNotBeforeLeeway = 60s;
+// 66 bits. A key file can have thousands of scoped keys, and a cutoff lists them all in one record.
+constexpr size_t kScopedKeyFingerprintSize = 11;
 constexpr std::string_view kAudience = "ronde";
 // Takes the position of the JWT header, and is not valid as one.
 constexpr std::string_view kResumeTokenHeader = "resume1";
@@ -66,20 +68,31 @@ std::string ComputeTokenKeyFingerprint(std::string_view key) {
   return ComputeSignature("key fingerprint", key);
 }
 
-// `token` has a valid signature.
-Status CheckCutoff(std::string_view token, std::optional<WallTime> issue_time, const KeyRing& token_key,
-                   const TokenCutoff& cutoff) {
+bool IsIssueTimeAfterCutoff(std::optional<WallTime> issue_time, const TokenCutoff& cutoff) {
   const auto cutoff_time = std::chrono::floor<std::chrono::seconds>(cutoff.time);
-  if (issue_time && *issue_time >= cutoff_time) return kOk;
-  for (const std::string& key : token_key.GetAcceptedKeys()) {
-    if (std::ranges::count(cutoff.key_fingerprints, ComputeTokenKeyFingerprint(key)) == 0 &&
-        VerifySignature(token, key))
-      return kOk;
+  return issue_time && *issue_time >= cutoff_time;
+}
+
+// `token` has a valid signature, which is that of `scoped_key` unless that is null.
+Status CheckCutoff(std::string_view token, std::optional<WallTime> issue_time, const KeyRing& token_key,
+                   const ScopedKey* scoped_key, const TokenCutoff& cutoff) {
+  const auto is_later = [&](std::string_view key) {
+    return IsIssuedAfterCutoff(issue_time, key, cutoff) && VerifySignature(token, key);
+  };
+  std::string remedy;
+  if (scoped_key == nullptr) {
+    if (token_key.VerifyWithAnyKey(is_later)) return kOk;
+    remedy = ", or rotate the cluster's token_key";
+  } else if (cutoff.covers_all_credentials) {
+    if (is_later(scoped_key->secret)) return kOk;
+    remedy = fmt::format(", or replace the key with name={} by a new one", scoped_key->name);
+  } else if (IsIssueTimeAfterCutoff(issue_time, cutoff)) {
+    return kOk;
   }
-  return MakeTokenError(fmt::format(
-      "tokens issued before Unix time {} are revoked, and {}", cutoff_time.time_since_epoch().count(),
-      issue_time ? "so is this one: issue a new token"
-                 : R"(this one has no numeric claim "iat": add it, or rotate the cluster's token_key)"));
+  return MakeTokenError(fmt::format("tokens issued before Unix time {} are revoked, and {}",
+                                    cutoff.time.time_since_epoch() / 1s,
+                                    issue_time ? "so is this one: issue a new token"
+                                               : R"(this one has no numeric claim "iat": add it)" + remedy));
 }
 
 json::object ParseObjectOrEmpty(std::string_view text) {
@@ -264,9 +277,9 @@ Result<JoinClaims> VerifyJoinToken(std::string_view token, const KeyRing& token_
   reader.CheckAudience();
   const WallTime start_time(FromSeconds(reader.ReadNumber("nbf", kMaxUnixSeconds, false).value_or(0)));
   if (!reader.GetProblem().empty()) return MakeTokenError(reader.GetProblem());
-  if (const ScopedKey* key = FindSigningKey(header["kid"], token_key)) {
-    if (const Status status = RestrictClaims(*key, claims); !status) return status.GetError();
-  }
+  const ScopedKey* const scoped_key = FindSigningKey(header["kid"], token_key);
+  if (const Status status = scoped_key != nullptr ? RestrictClaims(*scoped_key, claims) : kOk; !status)
+    return status.GetError();
   if (const Status status = ValidateJoinClaims(claims); !status)
     return MakeTokenError(status.GetError().message);
   if (const Status status = CheckExpiry(claims.expiry_time, now); !status) return status.GetError();
@@ -274,7 +287,7 @@ Result<JoinClaims> VerifyJoinToken(std::string_view token, const KeyRing& token_
     return MakeTokenError(fmt::format("it becomes valid in {:.0f} s", ToSeconds(start_time - now)));
   }
   if (const Status status =
-          cutoff != nullptr ? CheckCutoff(token, claims.issue_time, token_key, *cutoff) : kOk;
+          cutoff != nullptr ? CheckCutoff(token, claims.issue_time, token_key, scoped_key, *cutoff) : kOk;
       !status)
     return status.GetError();
   return claims;
@@ -284,7 +297,19 @@ std::vector<std::string> ListKeyFingerprints(const KeyRing& token_key) {
   std::vector<std::string> fingerprints;
   std::ranges::transform(token_key.GetAcceptedKeys(), std::back_inserter(fingerprints),
                          ComputeTokenKeyFingerprint);
+  if (const ScopedKeys* scoped_keys = token_key.GetScopedKeys()) {
+    for (const auto& [name, key] : scoped_keys->GetKeysByName())
+      fingerprints.push_back(ComputeTokenKeyFingerprint(key.secret).substr(0, kScopedKeyFingerprintSize));
+  }
   return fingerprints;
+}
+
+bool IsIssuedAfterCutoff(std::optional<WallTime> issue_time, std::string_view signing_key,
+                         const TokenCutoff& cutoff) {
+  if (IsIssueTimeAfterCutoff(issue_time, cutoff)) return true;
+  const std::string fingerprint = ComputeTokenKeyFingerprint(signing_key);
+  return std::ranges::none_of(cutoff.key_fingerprints,
+                              [&](const std::string& prefix) { return fingerprint.starts_with(prefix); });
 }
 
 std::string CreateResumeToken(ByteView payload, WallTime expiry_time, std::string_view token_key) {

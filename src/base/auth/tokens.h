@@ -46,8 +46,13 @@ std::string CreateJoinToken(const JoinClaims& claims, std::string_view token_key
 Result<JoinClaims> VerifyJoinToken(std::string_view token, const KeyRing& token_key, WallTime now,
                                    const TokenCutoff* cutoff = nullptr);
 
-// Returns `TokenCutoff::key_fingerprints` for all accepted keys.
+// Returns `TokenCutoff::key_fingerprints` for all accepted keys and all scoped keys.
 std::vector<std::string> ListKeyFingerprints(const KeyRing& token_key);
+
+// Whether a credential was issued after `cutoff`. `signing_key` is the value of `token_key` or the secret of
+// the scoped key that has signed it.
+bool IsIssuedAfterCutoff(std::optional<WallTime> issue_time, std::string_view signing_key,
+                         const TokenCutoff& cutoff);
 
 // Signs, but does not encrypt, an opaque payload. Neither kind of token verifies as the other.
 std::string CreateResumeToken(ByteView payload, WallTime expiry_time, std::string_view token_key);

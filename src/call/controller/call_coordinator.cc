@@ -238,6 +238,10 @@ bool CallCoordinator::MayMeetingResume() const {
 void CallCoordinator::HandleJoin(const JoinCallRequest& request, const Callback<JoinOutcome>& callback) {
   HandleDepartures(request.departures, [](const Status&) {});
   const NewSession& session = request.session;
+  if (session.cutoff_time.value_or(WallTime()) < context_.membership.GetCutoffTime()) {
+    return callback(Error{ErrorCode::kUnavailable,
+                          "the credential was verified by a node that has not learned of a restore of etcd"});
+  }
   // A due command lists the edge in the transaction of the join.
   if (request.microphone_time)
     speech_coverage_.HandleJoin(session.participant.edge_node, *request.microphone_time);

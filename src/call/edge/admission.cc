@@ -47,6 +47,7 @@ Result<Admission> AdmitNewClient(const std::string& token, const KeyRing& token_
       VerifyJoinToken(token, token_key, external_time, context.membership.GetTokenCutoff());
   if (!claims) return claims.GetError();
   Admission admission = CreateAdmission(*claims, scheduler);
+  admission.cutoff_time = context.membership.GetCutoffTime();
   admission.join_token_expiry_time = scheduler.GetWallTime() + (claims->expiry_time - external_time);
   admission.token_expiry_time =
       std::min(admission.join_token_expiry_time, scheduler.GetWallTime() + kResumeTokenLifetime);

@@ -23,7 +23,8 @@ struct Admission {
   TimeDelta composite_time_lead{};
   // Of the client's latest token. It is not part of a token's payload.
   WallTime token_expiry_time;
-  WallTime join_token_expiry_time;  // Likewise. Not set by a resume.
+  WallTime join_token_expiry_time;      // Likewise. Not set by a resume.
+  std::optional<WallTime> cutoff_time;  // Likewise. See `NewSession`.
   // The call's home when the token was issued, so that a resume needs no directory. Absent in a single cell.
   std::optional<CellId> home_cell;
 

@@ -311,7 +311,8 @@ Status ClientConnection::PrepareSession(const JoinRequest& join) {
                {admission_.join_token_expiry_time},
                std::nullopt,
                required_permissions,
-               std::ranges::count(join.sources, SourceKind::kMicrophone, &SourceDeclaration::kind) > 0},
+               std::ranges::count(join.sources, SourceKind::kMicrophone, &SourceDeclaration::kind) > 0,
+               admission_.cutoff_time},
               GetCommitTimeout(join),
               std::bind_front(&ClientConnection::HandleJoinOutcome, this, join, std::move(offer)));
   return kOk;

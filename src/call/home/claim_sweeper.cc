@@ -4,6 +4,7 @@
 
 #include "base/io/await_transaction.h"
 #include "call/home/home_claim.h"
+#include "call/home/restore_publication.h"
 #include "call/home/run_for_each.h"
 #include "call/state/call_keys.h"
 #include "cluster/cells/table_update.h"
@@ -65,11 +66,17 @@ Task<bool> ClaimSweeper::RunSweeps() {
 }
 
 Task<Status> ClaimSweeper::CheckNodes() {
+  // The membership view may lack a node that has just registered.
+  const std::string prefix(kNodePrefix);
+  const Result<std::vector<MetadataEntry>> entries = co_await ReadPrefix(context_.metadata_store, prefix);
+  if (!entries) co_return entries.GetError();
   Channel<Status> answers;
-  const size_t node_count = context_.membership.GetLiveNodes().size();
-  for (const NodeRecord& node : context_.membership.GetLiveNodes())
-    context_.messenger.Call(node.identity.id, CellSettingProbe(), kNodeTimeout, answers.CreateCallback());
-  for (size_t index = 0; index < node_count; ++index) {
+  for (const MetadataEntry& entry : *entries) {
+    const Result<NodeRecord> node = DecodeNodeRecord(entry);
+    if (!node) co_return node.GetError();
+    context_.messenger.Call(node->identity.id, CellSettingProbe(), kNodeTimeout, answers.CreateCallback());
+  }
+  for (size_t index = 0; index < entries->size(); ++index) {
     const Status status = co_await answers.Receive();
     if (!status)
       co_return Error{ErrorCode::kUnavailable,
@@ -97,7 +104,10 @@ Task<Status> ClaimSweeper::JoinDeployment() {
   if (self != CellId{0} && context_.GetTable().GetCells().front().state == CellState::kJoining)
     co_return Error{ErrorCode::kUnavailable, "the first cell is still joining"};
   Status status = co_await CheckNodes();
+  if (status) status = co_await PublishRestore(context_);
   if (status) status = co_await AbortClaims(context_);
+  // A node that registers from now on finds the sweep key, and joins the cell. See `LookUpCellName`.
+  if (status) status = co_await CheckNodes();
   if (status) status = co_await import_other_data_();
   if (!status) co_return status;
   const std::string prefix(kCallHeadPrefix);
@@ -116,7 +126,9 @@ Task<Status> ClaimSweeper::JoinDeployment() {
 }
 
 Task<Status> ClaimSweeper::ReleaseClaims() {
-  Status status = co_await DeleteIntents();
+  // The call of a released claim can get another home, which must have the cutoff by then.
+  Status status = co_await PublishRestore(context_);
+  if (status) status = co_await DeleteIntents();
   if (!status) co_return status;
   const std::string prefix = GetClaimIndexPrefix(context_.GetSelf().id);
   const Result<std::vector<MetadataEntry>> claims = co_await ReadPrefix(context_.directory, prefix);

@@ -31,6 +31,7 @@ SessionLink::SessionLink(CallId call_id, Scheduler& scheduler, Messenger& messen
 
 Registration SessionLink::CommitJoin(NewSession session, TimeDelta timeout, JoinCallback callback) {
   const uint64_t join_number = next_join_number_++;
+  if (!session.cutoff_time) session.cutoff_time = membership_.GetCutoffTime();
   joins_[join_number] = {{call_id_, std::move(session)}, scheduler_.GetNow() + timeout, std::move(callback)};
   SendJoin(join_number);
   return Registration(guard_.Bind([this, join_number] { CancelJoin(join_number); }));

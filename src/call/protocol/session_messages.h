@@ -37,8 +37,11 @@ struct NewSession {
   std::optional<StoredDialog> dialog;  // Of a room.
   Permissions required_permissions;    // See `JoinCall`.
   bool may_have_microphone = true;     // Also a disabled one. Only the edge reads it.
+  // `Membership::GetCutoffTime` of the edge when it verified the credential. A home with a later cutoff
+  // refuses the join. `SessionLink` fills it in for a join without a credential, such as a dial or a move.
+  std::optional<WallTime> cutoff_time;
 
-  RONDE_SERIALIZE(participant, has_media, credentials, dialog, required_permissions)
+  RONDE_SERIALIZE(participant, has_media, credentials, dialog, required_permissions, cutoff_time)
 };
 
 struct JoinOutcome {

@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "base/auth/token_cutoff.h"
 #include "base/identifiers.h"
 #include "base/io/socket_address.h"
 #include "base/lifetime.h"
@@ -79,13 +80,18 @@ struct CellRecord {
   std::vector<std::string> public_urls;
   CellState state = CellState::kJoining;
   CellProtection protection;
-  // Only in the first row: the directory's revision at its last rebuild. Earlier keys are from a backup.
+  // Only in the first row: the directory's revision at its last rebuild, or at the last restore of a cell.
+  // Short PINs with a lower revision are suspended.
   int64_t rebuild_revision = 0;
+  // Only in the first row: that of the last restore of any cell.
+  std::optional<TokenCutoff> token_cutoff;
+  // The cluster generation of this cell's last restore that the first row includes. See `PublishRestore`.
+  uint32_t published_generation = 0;
 
   bool HasNode(NodeId node_id) const { return first_node_id <= node_id && node_id <= last_node_id; }
   bool operator==(const CellRecord&) const = default;
   RONDE_SERIALIZE(id, name, region, first_node_id, last_node_id, monitor_addresses, public_urls, state,
-                  protection, rebuild_revision)
+                  protection, rebuild_revision, token_cutoff, published_generation)
 };
 
 // Whether `cell_id` is the partner of a cell whose calls have not all moved yet.

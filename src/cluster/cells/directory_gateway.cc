@@ -54,6 +54,8 @@ Result<bool> RegisterCell(StoredCellTable& table, CellRecord cell) {
     cell.state = row->state;
     cell.protection = row->protection;
     cell.rebuild_revision = row->rebuild_revision;
+    cell.token_cutoff = row->token_cutoff;
+    cell.published_generation = row->published_generation;
     if (*row == cell) return false;
     *row = std::move(cell);
   }

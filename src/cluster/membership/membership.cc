@@ -49,6 +49,17 @@ void Membership::UpdateSchedulableNodes() {
     std::ranges::copy_if(GetLiveNodes(), std::back_inserter(schedulable_nodes_), &NodeRecord::IsSchedulable);
 }
 
+const TokenCutoff* Membership::GetTokenCutoff() const {
+  if (deployment_cutoff_ && (!restore_ || deployment_cutoff_->time >= restore_->token_cutoff.time))
+    return &*deployment_cutoff_;
+  return restore_ ? &restore_->token_cutoff : nullptr;
+}
+
+WallTime Membership::GetCutoffTime() const {
+  const TokenCutoff* cutoff = GetTokenCutoff();
+  return cutoff != nullptr && cutoff->covers_all_credentials ? cutoff->time : WallTime();
+}
+
 bool Membership::IsRemote(NodeId node_id) const {
   return remote_nodes_ != nullptr && remote_nodes_->IsRemote(node_id);
 }

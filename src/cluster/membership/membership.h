@@ -77,8 +77,11 @@ class Membership {
 
   // Present if this incarnation's cluster generation began with a restore.
   const std::optional<RestoreRecord>& GetRestore() const { return restore_; }
-  // Null unless join tokens were revoked.
-  const TokenCutoff* GetTokenCutoff() const { return restore_ ? &restore_->token_cutoff : nullptr; }
+  // The later of this cell's cutoff and the deployment's. Null unless a restore has revoked credentials.
+  const TokenCutoff* GetTokenCutoff() const;
+  // Its time, if it covers all credentials, and otherwise zero. See `NewSession::cutoff_time`.
+  WallTime GetCutoffTime() const;
+  void SetDeploymentCutoff(std::optional<TokenCutoff> cutoff) { deployment_cutoff_ = std::move(cutoff); }
 
   // The setters change one field each, since different components own them.
   virtual void SetLocalSlotsUsed(int slots_used, int provisional_slot_count) = 0;
@@ -121,6 +124,7 @@ class Membership {
 
   const std::shared_ptr<ObserverMap> observers_ = std::make_shared<ObserverMap>();
   std::optional<RestoreRecord> restore_;
+  std::optional<TokenCutoff> deployment_cutoff_;  // From the cell table.
   RemoteNodes* remote_nodes_ = nullptr;
   uint64_t next_observer_id_ = 0;
   bool has_view_changed_ = false;

@@ -173,7 +173,8 @@ void NodeRegistration::ReadGenerationMarker(const MetadataResponse& response) {
     if (!reads) return RetryAfter(kRetryInterval, "etcd does not answer: " + reads.GetError().message);
     Result<GenerationMarker> marker = PrepareGenerationMarker(
         cluster_generation_, *reads,
-        {scheduler_.GetWallTime(), {scheduler_.GetHostTime(), token_key_fingerprints_}});
+        {scheduler_.GetWallTime(),
+         {scheduler_.GetHostTime(), token_key_fingerprints_, /*covers_all_credentials=*/true}});
     if (!marker) return RetryAfter(kRetryInterval, marker.GetError().message);
     marker_ = *std::move(marker);
     ReplaceRecord(response);

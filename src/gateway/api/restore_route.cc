@@ -44,20 +44,36 @@ json::array ConvertNodeIds(const std::set<NodeId>& node_ids) {
   return array;
 }
 
+void SendProgress(const Result<RebuildProgress>& progress, const RestorePublisher& publish,
+                  const HttpResponder& responder) {
+  if (!progress) return responder(MakeErrorResponse(progress.GetError()));
+  const HttpResponse response = MakeJsonResponse({{"is_complete", progress->IsComplete()},
+                                                  {"merging_nodes", ConvertNodeIds(progress->merging_nodes)},
+                                                  {"absent_nodes", ConvertNodeIds(progress->absent_nodes)}});
+  if (!publish || !progress->IsComplete()) return responder(response);
+  publish([response, responder](const Status& status) {
+    if (status) return responder(response);
+    responder(MakeErrorResponse(
+        {ErrorCode::kUnavailable,
+         "the recording catalog is complete, but the other cells still accept the credentials from before "
+         "the restore: " +
+             status.GetError().message,
+         1s}));
+  });
+}
+
 }  // namespace
 
-void AddRestoreRoute(HttpRouter& router, RecordingService& service) {
+void AddRestoreRoute(HttpRouter& router, RecordingService& service, RestorePublisher publish) {
   router.AddRoute(
-      "POST", "/v1/cluster/restore", [&service](const ApiRequest& api_request, HttpResponder responder) {
+      "POST", "/v1/cluster/restore",
+      [&service, publish = std::move(publish)](const ApiRequest& api_request, HttpResponder responder) {
         Result<RebuildRequest> request = ParseRequest(api_request);
         if (!request) return responder(MakeErrorResponse(request.GetError()));
-        service.CompleteCatalog(
-            *std::move(request), [responder = std::move(responder)](const Result<RebuildProgress>& progress) {
-              if (!progress) return responder(MakeErrorResponse(progress.GetError()));
-              responder(MakeJsonResponse({{"is_complete", progress->IsComplete()},
-                                          {"merging_nodes", ConvertNodeIds(progress->merging_nodes)},
-                                          {"absent_nodes", ConvertNodeIds(progress->absent_nodes)}}));
-            });
+        service.CompleteCatalog(*std::move(request), [publish, responder = std::move(responder)](
+                                                         const Result<RebuildProgress>& progress) {
+          SendProgress(progress, publish, responder);
+        });
       });
 }
 

@@ -4,6 +4,7 @@
 #include "call/home/claim_sweeper.h"
 #include "call/state/call_keys.h"
 #include "call/tenants/retired_usage.h"
+#include "recording/catalog/recording_catalog.h"
 
 // See base/io/task.h for why no temporary is part of a co_await expression.
 namespace ronde {
@@ -40,6 +41,25 @@ Response ListCells(const HomeContext& context, ApiRequest request) {
   listing["cells"] = std::move(cells);
   listing["is_directory_reachable"] = table.IsOk();
   co_return listing;
+}
+
+// A listing omits the tombstone of a deleted recording, which alone drives the deletion of its objects.
+Task<Status> CheckObjectDeletions(RecordingCatalog& catalog, std::string cell_name) {
+  constexpr int kKeyCount = 1000;
+  const std::string prefix(kRecordingPrefix);
+  for (std::string cursor = prefix;;) {
+    const Result<CatalogRange> range = co_await catalog.ReadRange(prefix, cursor, kKeyCount);
+    if (!range || !range->page) co_return range ? range->page.GetError() : range.GetError();
+    for (const StoredRecording& recording : range->recordings) {
+      if (!recording.record.upload) continue;
+      co_return Error{
+          ErrorCode::kConflict,
+          fmt::format("cell={} has yet to delete the objects of recording_id={} from object storage",
+                      cell_name, recording.id)};
+    }
+    if (range->is_last) co_return kOk;
+    cursor = range->end_key;
+  }
 }
 
 // Returns the version of the table under which the local cell was found to hold nothing.
@@ -84,9 +104,13 @@ Task<Result<uint64_t>> CheckEmptiness(CellRouteContext services) {
     if (!page) co_return page.GetError();
     if (!page->recordings.empty()) co_return refuse("still has recording_id=" + page->recordings[0].id);
     if (!page->is_complete) co_return refuse("has a record of a recording that it cannot read");
-    if (!page->next_start_after) co_return copy->version;
+    if (!page->next_start_after) break;
     query.start_after = page->next_start_after;
   }
+  const Status status =
+      co_await CheckObjectDeletions(services.recording_service.GetCatalog(), context.GetSelf().name);
+  if (!status) co_return status.GetError();
+  co_return copy->version;
 }
 
 Response ChangeState(CellRouteContext services, CellState state, ApiRequest request) {

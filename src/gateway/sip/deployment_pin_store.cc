@@ -1,6 +1,7 @@
 #include "gateway/sip/deployment_pin_store.h"
 
 #include "base/io/await_transaction.h"
+#include "call/home/restore_publication.h"
 #include "cluster/cells/directory_keys.h"
 #include "gateway/sip/short_pin_store.h"
 
@@ -14,8 +15,16 @@ constexpr size_t kImportBatchSize = 60;
 }  // namespace
 
 void DeploymentPinStore::ExecuteTransaction(MetadataTransaction transaction, Callback callback) {
-  if (context_.GetSelf().state != CellState::kJoining)
-    return context_.directory.ExecuteTransaction(std::move(transaction), std::move(callback));
+  if (context_.GetSelf().state != CellState::kJoining) {
+    if (IsRestorePublished(context_))
+      return context_.directory.ExecuteTransaction(std::move(transaction), std::move(callback));
+    context_.scheduler.ScheduleTask(
+        context_.scheduler.GetNow(), guard_.Bind([callback = std::move(callback)] {
+          callback(Error{ErrorCode::kUnavailable,
+                         "the cell was restored, and has yet to suspend the PINs in the directory", 1s});
+        }));
+    return;
+  }
   const bool is_first = context_.GetSelf().id == CellId{0};
   // A later cell must issue no PIN that the directory may have.
   if (!is_first) transaction.writes.clear();

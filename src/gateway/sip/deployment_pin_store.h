@@ -15,7 +15,7 @@ class DeploymentPinStore final : public MetadataStore {
   // ShortPinStore watches nothing.
   Registration WatchPrefix(std::string prefix, std::function<void(const MetadataChanges&)> callback) override;
 
-  // See ShortPinStore. A restore of a cell's etcd suspends no PIN of the directory.
+  // See ShortPinStore.
   Revision GetMinRevision() const;
 
   // Copies the PINs that are not suspended. Call it after the first write of the sweep key, which ends all
@@ -24,6 +24,7 @@ class DeploymentPinStore final : public MetadataStore {
 
  private:
   const HomeContext& context_;
+  CallbackGuard guard_;
 };
 
 }  // namespace ronde

@@ -146,7 +146,8 @@ std::optional<SipMessage> RoomService::AdmitInvite(const SipMessage& invite, con
   const std::optional<std::string> dialled_pin = ReadEntryAddress(invite);
   Result<JoinClaims> claims =
       dialled_pin ? JoinClaims()
-                  : AuthenticateInvite(invite, peer.address, token_key_, GetExternalTime(scheduler));
+                  : AuthenticateInvite(invite, peer.address, token_key_, GetExternalTime(scheduler),
+                                       context_.membership.GetTokenCutoff());
   if (!claims) {
     SipMessage response = CreateRefusal(invite, claims.GetError(), refusal_tag);
     if (response.status == 403) request_limiter_.RecordWrongSecret(invite, peer.address, scheduler.GetNow());
@@ -179,6 +180,7 @@ std::optional<SipMessage> RoomService::AdmitInvite(const SipMessage& invite, con
                     .origin = {static_cast<uint32_t>(scheduler.GenerateRandom() >> 33), 0,
                                context_.network.listeners.address},
                     .peer_addresses = invite.via_addresses};
+  record.admission.cutoff_time = context_.membership.GetCutoffTime();
   // A PIN proves no identity, so its holder must not replace another participant.
   if (claims->identity.empty()) {
     const SocketAddress& origin = invite.via_addresses.empty() ? peer.address : invite.via_addresses.back();

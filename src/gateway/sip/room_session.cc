@@ -231,10 +231,13 @@ void RoomSession::CommitJoin() {
   const Admission& admission = record_.admission;
   const TimeDelta elapsed_time = media_.IsAtEntry() ? 0s : context_.scheduler.GetNow() - start_time_;
   join_ = context_.edge.GetCall(admission.call_id)
-              .CommitJoin(
-                  {admission.participant, media_.IsSendingMedia(), credentials_, replicator_.CreateDialog()},
-                  std::max(kCommitTimeout - elapsed_time, kMinCommitTimeout),
-                  std::bind_front(&RoomSession::HandleJoinOutcome, this));
+              .CommitJoin({.participant = admission.participant,
+                           .has_media = media_.IsSendingMedia(),
+                           .credentials = credentials_,
+                           .dialog = replicator_.CreateDialog(),
+                           .cutoff_time = admission.cutoff_time},
+                          std::max(kCommitTimeout - elapsed_time, kMinCommitTimeout),
+                          std::bind_front(&RoomSession::HandleJoinOutcome, this));
 }
 
 void RoomSession::HandleJoinOutcome(const Result<JoinOutcome>& outcome) {

@@ -52,6 +52,7 @@ Result<SecretRequest> ParseRequest(const ApiRequest& api_request, bool is_pin, W
   const CallId& call_id = request.claims.call_id;
   if (const Status status = !is_pin && call_id == kAnyCallId ? kOk : ValidateCallId(call_id); !status)
     return status.GetError();
+  request.claims.issue_time = now;
   request.claims.expiry_time = std::chrono::ceil<std::chrono::seconds>(now) + request.lifetime_s * 1s;
   return request;
 }

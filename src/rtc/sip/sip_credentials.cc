@@ -95,33 +95,51 @@ JoinClaims ParseUsername(std::string_view username, const CallId& call_id) {
                     .identity = std::string(identity),
                     .layout = options.find('s') == std::string_view::npos ? "grid" : "speaker",
                     .expiry_time = WallTime(ParseSdpInteger<uint32_t>(expiry).value_or(0) * 1s)};
-  if (const auto node_id = ParseSdpInteger<uint32_t>(SplitSdpPair(options, "n").second))
-    claims.encoder_node = NodeId{*node_id};
+  const auto [node_text, issue_text] = SplitSdpPair(SplitSdpPair(options, "n").second, "i");
+  if (const auto node_id = ParseSdpInteger<uint32_t>(node_text)) claims.encoder_node = NodeId{*node_id};
+  if (const auto seconds = ParseSdpInteger<uint32_t>(issue_text)) claims.issue_time = WallTime(*seconds * 1s);
   return claims;
 }
 
+bool IsRevoked(std::optional<WallTime> issue_time, std::string_view key, const TokenCutoff* cutoff) {
+  return cutoff != nullptr && cutoff->covers_all_credentials &&
+         !IsIssuedAfterCutoff(issue_time, key, *cutoff);
+}
+
 Result<JoinClaims> VerifyPin(const CallId& call_id, std::string_view pin, const KeyRing& token_key,
-                             WallTime now) {
+                             WallTime now, const TokenCutoff* cutoff) {
   const int64_t day = ParseSdpInteger<uint16_t>(pin.substr(0, kPinDayDigitCount)).value_or(0);
-  if (!token_key.VerifyWithAnyKey(
-          [&](std::string_view key) { return AreSecretsEqual(pin, DerivePin(call_id, day, key)); }))
+  const std::vector<std::string>& keys = token_key.GetAcceptedKeys();
+  const auto signing_key = std::ranges::find_if(
+      keys, [&](std::string_view key) { return AreSecretsEqual(pin, DerivePin(call_id, day, key)); });
+  if (signing_key == keys.end())
     return Error{ErrorCode::kPermissionDenied, fmt::format("wrong PIN for call_id={}", call_id)};
   if (day < GetPinDay(now)) return Error{ErrorCode::kPermissionDenied, "the PIN has expired"};
+  // A long PIN has no issue time.
+  if (IsRevoked(std::nullopt, *signing_key, cutoff)) {
+    return Error{ErrorCode::kPermissionDenied,
+                 "a restore of etcd has revoked the long PINs: rotate token_key, and issue a new one"};
+  }
   return JoinClaims{.call_id = call_id, .expiry_time = kFirstPinDay + std::chrono::days(day + 1)};
 }
 
 Result<JoinClaims> VerifyDigest(const CallId& call_id, DigestParameters digest, const KeyRing& token_key,
-                                WallTime now) {
+                                WallTime now, const TokenCutoff* cutoff) {
   JoinClaims claims = ParseUsername(digest["username"], call_id);
   const auto is_derived_from = [&](std::string_view key) {
     return AreSecretsEqual(boost::to_lower_copy(digest["response"], std::locale::classic()),
                            ComputeDigest(EVP_md5(), "INVITE", kRealm, digest,
                                          DerivePassword(claims.call_id, digest["username"], key)));
   };
-  if (!token_key.VerifyWithAnyKey(is_derived_from))
+  const std::vector<std::string>& keys = token_key.GetAcceptedKeys();
+  const auto signing_key = std::ranges::find_if(keys, is_derived_from);
+  if (signing_key == keys.end())
     return Error{ErrorCode::kPermissionDenied,
                  fmt::format("wrong username or password for call_id={}", call_id)};
   if (claims.expiry_time <= now) return Error{ErrorCode::kPermissionDenied, "the credentials have expired"};
+  if (IsRevoked(claims.issue_time, *signing_key, cutoff))
+    return Error{ErrorCode::kPermissionDenied,
+                 "a restore of etcd has revoked the credentials: issue new ones"};
   claims.call_id = call_id;
   return claims;
 }
@@ -135,10 +153,12 @@ Result<SipCredentials> CreateSipCredentials(const JoinClaims& claims, std::strin
         fmt::format("identity={:?} of a SIP room must have 1 to 128 letters, digits, '_', '-' or '.'",
                     claims.identity)};
   }
-  const std::string username = fmt::format(
-      "{}{}{}{}.{}", std::min<int64_t>(GetUnixSeconds(claims.expiry_time), UINT32_MAX),
-      claims.call_id == kAnyCallId ? "a" : "", claims.layout == "speaker" ? "s" : "",
-      claims.encoder_node ? fmt::format("n{}", ToInteger(*claims.encoder_node)) : "", claims.identity);
+  std::string suffix = claims.encoder_node ? fmt::to_string(ToInteger(*claims.encoder_node)) : "";
+  if (claims.issue_time) suffix += fmt::format("i{}", GetUnixSeconds(*claims.issue_time));
+  const std::string username =
+      fmt::format("{}{}{}{}.{}", std::min<int64_t>(GetUnixSeconds(claims.expiry_time), UINT32_MAX),
+                  claims.call_id == kAnyCallId ? "a" : "", claims.layout == "speaker" ? "s" : "",
+                  suffix.empty() ? "" : "n" + suffix, claims.identity);
   return SipCredentials{username, DerivePassword(claims.call_id, username, token_key)};
 }
 
@@ -197,13 +217,13 @@ std::optional<std::string> ReadEntryAddress(const SipMessage& invite) {
 }
 
 Result<JoinClaims> AuthenticateInvite(const SipMessage& invite, const SocketAddress& source,
-                                      const KeyRing& token_key, WallTime now) {
+                                      const KeyRing& token_key, WallTime now, const TokenCutoff* cutoff) {
   const auto [call_id, pin] = SplitSdpPair(invite.request_uri.user, "*");
   // The message must not repeat the user part, which may hold a mistyped PIN.
   if (!ValidateCallId(call_id))
     return Error{ErrorCode::kNotFound,
                  "expected sip:host, or sip:CALL@host or sip:CALL*PIN@host with a valid call ID"};
-  if (!pin.empty()) return VerifyPin(CallId(call_id), pin, token_key, now);
+  if (!pin.empty()) return VerifyPin(CallId(call_id), pin, token_key, now, cutoff);
   for (DigestParameters digest : invite.digests) {
     const int64_t issue_seconds =
         ParseSdpInteger<uint32_t>(SplitSdpPair(digest["nonce"], ".").first).value_or(0);
@@ -211,7 +231,7 @@ Result<JoinClaims> AuthenticateInvite(const SipMessage& invite, const SocketAddr
         token_key.VerifyWithAnyKey([&](std::string_view key) {
           return AreSecretsEqual(digest["nonce"], DeriveNonce(invite, source, key, issue_seconds));
         })) {
-      return VerifyDigest(CallId(call_id), std::move(digest), token_key, now);
+      return VerifyDigest(CallId(call_id), std::move(digest), token_key, now, cutoff);
     }
   }
   return Error{ErrorCode::kUnauthenticated, "digest credentials or a PIN are required"};

@@ -19,8 +19,9 @@ struct SipCredentials {
 
 // The username carries the claims, other than the call ID and the name:
 //
-//   <expiry in Unix seconds>[a][s][n<encoder node>].<identity>      a: any call; s: speaker layout
+//   <expiry time>[a][s][n[<encoder node>][i<issue time>]].<identity>      a: any call; s: speaker layout
 //
+// Times are in Unix seconds. Release 0.3.0 ignores what it cannot parse after the "n".
 // Fails unless the identity has only the characters of a call ID.
 Result<SipCredentials> CreateSipCredentials(const JoinClaims& claims, std::string_view token_key);
 
@@ -47,8 +48,9 @@ std::optional<std::string> ReadEntryAddress(const SipMessage& invite);
 
 // Accepts the Request-URI sip:CALL@host with digest credentials, or sip:CALL*PIN@host. The identity of a
 // PIN's holder is empty. Fails with kUnauthenticated if a challenge is due, with kPermissionDenied for a
-// wrong or expired secret, and with kNotFound for an invalid call ID.
+// wrong or expired secret or one that `cutoff` revokes, and with kNotFound for an invalid call ID.
 Result<JoinClaims> AuthenticateInvite(const SipMessage& invite, const SocketAddress& source,
-                                      const KeyRing& token_key, WallTime now);
+                                      const KeyRing& token_key, WallTime now,
+                                      const TokenCutoff* cutoff = nullptr);
 
 }  // namespace ronde

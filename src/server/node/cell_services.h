@@ -4,6 +4,7 @@
 #include "call/home/claim_sweeper.h"
 #include "call/home/directory_rebuilder.h"
 #include "call/home/home_directory.h"
+#include "call/home/restore_publication.h"
 #include "call/home/restored_call_sweeper.h"
 #include "gateway/sip/deployment_pin_store.h"
 
@@ -34,6 +35,7 @@ struct CellServices {
   DirectoryRebuilder directory_rebuilder{context};
   DeploymentPinStore pin_store{context};
   ClaimSweeper claim_sweeper{context, [this] { return pin_store.ImportPins(); }};
+  RestorePublication restore_publication{context};
   const Task<bool> restored_call_sweep = SweepRestoredCalls(context);
 };
 

@@ -6,6 +6,7 @@
 #include "call/protocol/control_plane_error.h"
 #include "call/signalling/node_messages.h"
 #include "call/signalling/web_socket_client.h"
+#include "cluster/cells/cell_name_lookup.h"
 #include "cluster/metadata/node_metadata_store.h"
 #include "gateway/api/restore_route.h"
 #include "server/node/node_incarnation.h"
@@ -68,10 +69,26 @@ void Node::StartUpgrade() {
 }
 
 void Node::LoadCellTable() {
-  if (config_.cell_name.empty()) return StartIncarnation();
-  cell_table_follower_ = std::make_unique<CellTableFollower>(config_.cell_name, config_.node_id,
-                                                             membership_agent_->GetMetadataStore(),
-                                                             cell_table_, [this] { StartIncarnation(); });
+  if (!config_.cell_name.empty()) return FollowCellTable(config_.cell_name);
+  cell_lookup_ = std::make_unique<TaskSet>(environment_.scheduler);
+  cell_lookup_->AddTask(LookUpCellName(environment_.scheduler, membership_agent_->GetMetadataStore(),
+                                       config_.monitor_addresses),
+                        [this](const Result<std::string>& cell_name) {
+                          if (!cell_name) {
+                            spdlog::error("event=cell_unknown cause={:?}", cell_name.GetError().message);
+                            // A registered node would be chosen as a controller.
+                            return LeaveCluster();
+                          }
+                          if (cell_name->empty()) return StartIncarnation();
+                          spdlog::warn("event=cell_setting_missing cell={}", *cell_name);
+                          FollowCellTable(*cell_name);
+                        });
+}
+
+void Node::FollowCellTable(const std::string& cell_name) {
+  cell_table_follower_ =
+      std::make_unique<CellTableFollower>(cell_name, config_.node_id, membership_agent_->GetMetadataStore(),
+                                          cell_table_, [this] { StartIncarnation(); });
 }
 
 void Node::StartIncarnation() {
@@ -89,6 +106,7 @@ void Node::HandleRevocation() {
   upgrade_.reset();
   incarnation_.reset();
   cell_table_follower_.reset();
+  cell_lookup_.reset();
   membership_agent_.reset();
   metadata_store_.reset();
   messenger_.reset();

@@ -14,6 +14,7 @@
 #include "base/io/process_usage.h"
 #include "base/io/resource_usage.h"
 #include "base/io/scheduler.h"
+#include "base/io/task.h"
 #include "base/io/worker_pool.h"
 #include "cluster/cells/cell_table_follower.h"
 #include "cluster/membership/known_node.h"
@@ -90,6 +91,7 @@ class Node : public HttpService {
   void StartRegistration();
   void StartUpgrade();
   void LoadCellTable();
+  void FollowCellTable(const std::string& cell_name);
   void StartIncarnation();
   void HandleRevocation();
 
@@ -101,7 +103,8 @@ class Node : public HttpService {
   std::unique_ptr<MetadataStore> metadata_store_;
   std::unique_ptr<MembershipAgent> membership_agent_;
   CellTable cell_table_;
-  std::unique_ptr<CellTableFollower> cell_table_follower_;  // Null without `cell_name`.
+  std::unique_ptr<TaskSet> cell_lookup_;                    // Null with `cell_name`.
+  std::unique_ptr<CellTableFollower> cell_table_follower_;  // Null unless the cluster is a cell.
   // Null until the node is registered, and the data of earlier releases is migrated.
   std::unique_ptr<NodeIncarnation> incarnation_;
   // Null until the node is registered.

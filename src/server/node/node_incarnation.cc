@@ -166,11 +166,12 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeyRings
   if (cell_services_) {
     protected_cell_.emplace(cell_services_->context, recording_service_.GetCatalog());
     cell_router_.emplace(cell_services_->context, cell_services_->home_directory, http_router_);
-    const auto update_pins = [this] {
+    const auto update_cutoffs = [this] {
       pin_store_.SetMinRevision(cell_services_->pin_store.GetMinRevision());
+      membership_.SetDeploymentCutoff(cell_table_.GetCells().front().token_cutoff);
     };
-    update_pins();
-    cell_table_observer_ = cell_table.AddObserver(update_pins);
+    update_cutoffs();
+    cell_table_observer_ = cell_table.AddObserver(update_cutoffs);
   }
   AddCellRoutes(http_router_,
                 cell_services_ ? std::optional<CellRouteContext>({cell_services_->context,
@@ -184,7 +185,10 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeyRings
   AddCallListingRoute(http_router_, scatter_gather_query_, membership.GetMetadataStore());
   AddRecordingRoutes(http_router_, recording_service_);
   AddUsageRoute(http_router_, tenant_context_);
-  AddRestoreRoute(http_router_, recording_service_);
+  AddRestoreRoute(http_router_, recording_service_,
+                  cell_services_ ? std::bind_front(&RestorePublication::AwaitPublication,
+                                                   &cell_services_->restore_publication)
+                                 : RestorePublisher());
   whip_service_.AddRoutes(http_router_);
   AddSipRoutes(http_router_, cluster_clock, pin_store_, keys.token_key);
   AddPlacementRoute(http_router_, edge_.GetContext());

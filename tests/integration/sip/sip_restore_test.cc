@@ -1,7 +1,8 @@
-// Short PINs after a restore of the metadata store.
+// PINs and digest credentials after a restore of the metadata store.
 
 #include <boost/json/serialize.hpp>
 
+#include "rtc/sip/sip_credentials.h"
 #include "tests/integration/api/api_test_support.h"
 #include "tests/integration/sip/sip_room_test_support.h"
 
@@ -82,6 +83,49 @@ TEST_F(SipRestoreTest, ConfirmationOfAllPinsKeepsRevocationsAndLastsUntilTheNext
   SaveBackup();
   RestoreBackup();
   ExpectAdmission(pins[3], "call-3", false);
+}
+
+TEST_F(SipRestoreTest, RevokesLongPinsUntilTheKeyIsRotated) {
+  const auto dial = [&](std::string_view token_key) {
+    ScriptedRoom& room = rooms_.emplace_back(world_, cluster_, CreateSdp());
+    return room.Dial(1, "call", [&](SipMessage& invite) {
+      invite.request_uri.text =
+          fmt::format("sip:call*{}@node", CreateSipPin("call", room.host.GetWallTime() + 24h, token_key));
+    });
+  };
+  ClusterKeys keys = cluster_.GetEndpoints().keys;
+  const std::string old_key = keys.token_key;
+  ASSERT_EQ(dial(old_key).status, 200);
+  RestoreBackup();
+  EXPECT_THAT(dial(old_key).warning, testing::HasSubstr("rotate token_key"));
+  keys.overlapping_keys["previous_token_key"] = std::exchange(keys.token_key, std::string(32, 'n'));
+  cluster_.ReplaceKeys(keys);
+  EXPECT_EQ(dial(old_key).status, 403);
+  EXPECT_EQ(dial(keys.token_key).status, 200);
+}
+
+TEST_F(SipRestoreTest, RevokesEarlierDigestCredentials) {
+  const auto issue_credentials = [&] {
+    const boost::json::value response =
+        RequestJson("POST", "/v1/sip/credentials", R"({"call_id": "call", "identity": "boardroom"})");
+    return SipCredentials{response.at("username").as_string().c_str(),
+                          response.at("password").as_string().c_str()};
+  };
+  const auto dial = [&](const SipCredentials& credentials) {
+    ScriptedRoom& room = rooms_.emplace_back(world_, cluster_, CreateSdp());
+    SipMessage invite = room.CreateInvite(1, "call");
+    invite.request_uri.text = "sip:call@node";
+    const SipMessage challenge = room.SendRequest(invite);
+    invite.sequence_number = ++room.dialog.local_sequence_number;
+    invite.AddHeader("Authorization", CreateDigestResponse(invite, challenge.digests.at(0), credentials));
+    return room.SendRequest(invite).status;
+  };
+  const SipCredentials old_credentials = issue_credentials();
+  ASSERT_EQ(dial(old_credentials), 200);
+  RequestJson("POST", "/v1/calls/call/participants/boardroom/remove");
+  RestoreBackup();
+  EXPECT_EQ(dial(old_credentials), 403);
+  EXPECT_EQ(dial(issue_credentials()), 200);
 }
 
 TEST_F(SipRestoreTest, RepeatedRequestDoesNotReturnSuspendedPin) {
