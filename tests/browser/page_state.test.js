@@ -181,7 +181,9 @@ test("the lobby keeps refreshing after a failed admission", async (context) => {
     const { parse } = JSON;
     JSON.parse = (text) => {
       const message = parse(text);
-      return ["call", "participants"].includes(message?.type) ? { type: "pong" } : message;
+      return ["call", "participants", "participant_changes"].includes(message?.type)
+        ? { type: "pong" }
+        : message;
     };
   });
   await guest.clickButton("Join the call");
