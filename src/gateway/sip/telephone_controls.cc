@@ -70,13 +70,15 @@ bool TelephoneControls::HandleKey(char key, bool is_muted_by_host) {
   const std::optional<Timestamp> star_time =
       std::exchange(star_time_, key == '*' ? std::optional(now) : std::nullopt);
   if (access_.is_waiting || key != '6' || !star_time || now - *star_time > kMaxKeyInterval) return false;
-  const bool turns_camera_on = record_.is_camera_off && IsAllowed(access_, SourceKind::kCamera);
+  // A caller who is heard presses the keys to mute, which must turn nothing on.
+  const bool turns_camera_on = (record_.is_self_muted || is_muted_by_host) && record_.is_camera_off &&
+                               IsAllowed(access_, SourceKind::kCamera);
   if (turns_camera_on) record_.is_camera_off = false;
   if (is_muted_by_host) {
     PlayPrompt(VoicePrompt::kMutedByHost);
     return turns_camera_on;
   }
-  record_.is_self_muted = !record_.is_self_muted && !turns_camera_on;
+  record_.is_self_muted = !record_.is_self_muted;
   PlayPrompt(record_.is_self_muted ? VoicePrompt::kMuted : VoicePrompt::kUnmuted);
   return true;
 }

@@ -8,8 +8,8 @@
 
 namespace ronde {
 
-// What a caller hears and can press after the join. "*6" mutes and unmutes the caller's microphone, and turns
-// on the sources that are allowed again.
+// What a caller hears and can press after the join. "*6" mutes and unmutes the caller's microphone. An unmute
+// also turns on a camera that is allowed again.
 class TelephoneControls {
  public:
   // The references must outlive this object.

@@ -325,6 +325,13 @@ TEST_F(SipEntryTest, AllowedSourcesStayOffUntilTheCallerPressesAKey) {
   SendKeyRequests(room, "*6");
   EXPECT_EQ(json::serialize(get_participant().at("sources")), R"(["microphone","camera"])");
 
+  RequestJson("PATCH", path, R"({"can_publish_camera": false})");
+  RequestJson("PATCH", path, R"({"can_publish_camera": true})");
+  SendKeyRequests(room, "*6");
+  EXPECT_EQ(json::serialize(get_participant().at("sources")), "[]");
+  SendKeyRequests(room, "*6");
+  EXPECT_EQ(json::serialize(get_participant().at("sources")), R"(["microphone","camera"])");
+
   RequestJson("POST", path + "/mute");
   room.frames.clear();
   RequestJson("POST", path + "/mute", R"({"muted": false})");
