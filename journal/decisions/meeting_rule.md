@@ -13,7 +13,10 @@ of admissions, breakouts or refused joins. `MeetingPresence` is now the only rul
 
 A wrong guess: that stopping a stream in the join's transaction is enough. The writer hears of it by a message that can be lost, so the join is answered only after the writer has confirmed.
 
+The simulator then showed that a recall ended the polling before a lost participant had followed it. The meeting now waits for that session as for a resume.
+
 What remains:
 
 - A stream saves nothing that dates an outage. After a late takeover by a node that kept running, the same identity continues it for 10 s from the takeover.
-- An admission that ends a stream takes effect without the writer's confirmation.
+- An admission that ends a stream takes effect without the writer's confirmation. An edge that is cut off from the controller can get an admission
+  from the API's node, and then records the guest until it hears from a controller again.

@@ -77,6 +77,34 @@ test("breakouts and the waiting room", async (context) => {
     await guestClient.waitForEvent("disconnected call_ended");
   });
 
+  await runCase("a recording outlasts a visit of everybody to a breakout", async () => {
+    await connectClients();
+    const recordingId = cluster.runCommand("recording", "start", callId);
+    await hostClient.evaluate(
+      (id) => app.room.moderation.moveParticipants(["gus", "hana"].map((identity) => [identity, id])),
+      getBreakoutId(),
+    );
+    await waitForCall(hostClient, getBreakoutId());
+    // A later meeting in another call ends by the timeout that would have stopped this recording.
+    const otherId = cluster.runCommand("recording", "start", `${callId}-other`);
+    await guestClient.evaluate(() => app.room.disconnect());
+    await guestClient.join(
+      [cluster.runCommand("token", "create", `--call=${callId}-other`, "--identity=gus")],
+      {
+        cameraHeight: 0,
+        hasMicrophone: false,
+      },
+    );
+    await guestClient.evaluate(() => app.room.disconnect());
+    const getState = async (id) => (await (await cluster.fetchApi(`/v1/recordings/${id}`)).json()).state;
+    await waitUntilPasses(async () => assert.equal(await getState(otherId), "stopped"));
+
+    await hostClient.evaluate((id) => app.room.moderation.moveParticipants([["hana", id]]), callId);
+    await waitForCall(hostClient, callId);
+    assert.equal(await getState(recordingId), "recording");
+    await waitUntilPasses(async () => assert.ok(await hostClient.evaluate(() => app.room.isRecording)));
+  });
+
   await runCase("endCall resolves, and so does its repetition", async () => {
     await connectClients();
     await hostClient.evaluate(() => app.room.moderation.endCall());

@@ -360,6 +360,13 @@ std::map<CallId, CallLog> CreateCallLogs(const RunHistory& history, RunFindings&
     for (int call_index = 0; call_index <= script.breakout_count; ++call_index)
       logs[script.GetCallId(call_index)].hosted =
           CreateHostedCallLog(script, history.host_scripts[index], call_index);
+    for (const HostChangeRecord& start : history.host_scripts[index].starts) {
+      CallLog& log = logs[script.call_id];
+      if (start.step.action == HostAction::kRecord)
+        log.is_recording_requested.AddWrite({true, start.step.time});
+      if (start.step.action == HostAction::kStream)
+        log.hosted->stream_time = std::min(log.hosted->stream_time, start.step.time);
+    }
   }
   for (auto& [call_id, log] : logs) {
     log.call_id = call_id;

@@ -89,6 +89,7 @@ struct HostedCallLog {
   std::map<std::string, HostedIdentityLog> identities;
   RunTime update_time = RunTime::max();  // Of the first change of the call's entry policy.
   RunTime end_time = RunTime::max();     // Of the first end of the main call.
+  RunTime stream_time = RunTime::max();  // Of the first request for a stream.
 };
 
 struct CallLog {

@@ -109,7 +109,8 @@ class HostScriptCheck {
       return void(open_names_.erase(name));
     }
     if (!identities_[name].was_moved && event.at("is_resumed") == false && !is_replacement) {
-      Require(limit_ == 0 || open_names_.size() < limit_, time, name, "has joined beyond max_participants");
+      Require(limit_ == 0 || open_names_.size() < limit_ || joined_names_.contains(name), time, name,
+              "has first joined beyond max_participants");
       // An end clears the lock without an event.
       Require(!is_locked_in_events_ || joined_names_.contains(name) || is_ended_.IsPossible(true, 0s, time),
               time, name, "has first joined during a lock");

@@ -6,6 +6,7 @@
 
 #include "tools/checker/call_log_checks.h"
 #include "tools/checker/call_log_text.h"
+#include "tools/checker/hosted_meeting_check.h"
 #include "tools/checker/hosting_check.h"
 #include "tools/checker/load_refusals.h"
 #include "tools/checker/measurements.h"
@@ -118,6 +119,7 @@ RunAnalysis AnalyzeRun(const RunHistory& history) {
   if (!plan.workload.scripts.empty() || plan.workload.webhook_receiver)
     AnalyzeCallLogs(history, cluster, scopes, findings);
   CheckHostScripts(history, findings);
+  CheckHostedMeetings(history, cluster, findings.hosting);
   CountFalseFailovers(history, findings);
   CheckHomes(history, cluster, scopes, findings);
   CheckIsolationWithoutMedia(history, cluster, scopes, findings.isolation);

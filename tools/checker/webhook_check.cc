@@ -41,6 +41,8 @@ class WebhookCheck {
       ApplyRecordingStop(event);
     } else if (event.type.starts_with("recording.")) {
       Require(recording_states_.contains(event.recording_id), event, "precedes its recording's start");
+    } else if (log_.hosted && event.type == "stream.updated") {
+      Require(log_.hosted->stream_time <= event.time, event, "was not requested");
     } else if (log_.hosted && event.type == "call.updated") {
       Require(log_.hosted->update_time <= event.time, event, "was not requested");
     } else if (log_.hosted && (event.type == "participant.updated" || event.type == "participant.admitted")) {

@@ -153,8 +153,11 @@ struct CallMessageRecord {
   uint16_t connection_index = 0;
   std::string type;
   std::string detail;  // The `call_id` or the `reason`.
+  // Of a `call`.
+  bool is_recorded = false;
+  bool is_streamed = false;
 
-  RONDE_SERIALIZE(time, connection_index, type, detail)
+  RONDE_SERIALIZE(time, connection_index, type, detail, is_recorded, is_streamed)
 };
 
 struct ClientHistory {

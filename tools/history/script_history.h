@@ -71,8 +71,9 @@ struct HostScriptHistory {
   // At the end of the run: the identities that had a client, and those that the API listed, by call index.
   std::set<std::string> running_identities;
   std::map<int, std::set<std::string>> listed_identities;
+  std::deque<HostChangeRecord> starts;  // Of recordings and streams.
 
-  RONDE_SERIALIZE(clients, changes, running_identities, listed_identities)
+  RONDE_SERIALIZE(clients, changes, running_identities, listed_identities, starts)
 };
 
 // A request that the receiver processed, whether or not it acknowledged it.

@@ -90,6 +90,8 @@ void RecordCallMessage(const boost::json::value& message, CallMessageRecord reco
   if (const boost::json::value* detail =
           message.as_object().if_contains(record.type == "error" ? "reason" : "call_id"))
     record.detail = detail->as_string().subview();
+  record.is_recorded = record.type == "call" && message.at("recording").as_bool();
+  record.is_streamed = record.type == "call" && message.as_object().contains("streaming");
   records.push_back(std::move(record));
 }
 

@@ -89,8 +89,21 @@ void HostScriptRunner::ScheduleAction(RunTime time, std::function<void()> action
 void HostScriptRunner::RunStep(const HostStep& step, ClientIndex client_index) {
   if (StartsClient(step)) return StartClient(step, client_index);
   if (step.action == kLeave) return StopClient(identities_[step.subjects.front().first]);
+  if (step.action == kDrop) return identities_[step.subjects.front().first].client.reset();
+  if (step.action == kRecord || step.action == kStream) return StartRecordingOrStream(step);
   if (step.action == kMove) return StartMove(step);
   HasIdentity(step.action) ? ChangeIdentity(step) : ChangeMainCall(step);
+}
+
+void HostScriptRunner::StartRecordingOrStream(const HostStep& step) {
+  const HttpRequest request =
+      step.action == kRecord
+          ? HttpRequest{"POST", "/v1/recordings", "",
+                        json::serialize(json::object{{"call_id", script_.call_id}})}
+          : HttpRequest{"POST", fmt::format("/v1/calls/{}/streams", script_.call_id), "",
+                        R"({"url": "rtmp://silent.test/live/key", "idempotency_key": "script"})"};
+  HostChangeRecord& record = history_.starts.emplace_back(HostChangeRecord{step});
+  SendRequest(request, record, [this, &record] { record.confirm_time = clock_.GetNow(); });
 }
 
 void HostScriptRunner::ChangeIdentity(const HostStep& step) {

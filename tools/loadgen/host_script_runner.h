@@ -34,6 +34,7 @@ class HostScriptRunner {
   void StartClient(const HostStep& step, ClientIndex client_index);
   void StopClient(Identity& identity);
   void StartMove(HostStep step);
+  void StartRecordingOrStream(const HostStep& step);
   void ChangeIdentity(const HostStep& step);
   void ChangeMainCall(const HostStep& step);
   // Until `request` is confirmed, none of `identities` is moved or readmitted.

@@ -72,4 +72,52 @@ std::string GenerateRandomHostScript(simulation::RandomSource& random, int end_t
   return text + "]\n";
 }
 
+std::string GenerateRandomMeetingScript(simulation::RandomSource& random) {
+  std::string text = "\n[[host_scripts]]\ncall_id = \"meeting\"\nbreakout_count = 2\nsteps = [\n";
+  int time_ms = 0;
+  const auto add_step = [&](int delay_ms, HostAction action, std::string_view identity = "",
+                            int destination = 0) {
+    time_ms += delay_ms;
+    text += fmt::format(R"(  {{ at_s = {}, action = "{}")", time_ms / 1000.0, GetName(action));
+    if (HasIdentity(action)) text += fmt::format(R"(, identity = "{}")", identity);
+    if (action == kMove) text += fmt::format(", to = {}", destination);
+    text += " },\n";
+  };
+  const bool is_streamed = random.GenerateBoolean(0.5);
+  const int gap_ms = 12'000 + static_cast<int>(random.GenerateBelow(12'000));
+  const HostAction departure = random.GenerateBoolean(0.6) ? kDrop : kLeave;
+  const uint64_t scenario = random.GenerateBelow(5);
+  if (scenario < 2) add_step(0, kSendToWaitingRoom, "bob");
+  if (scenario != 0) add_step(0, kJoin, "alice");
+  add_step(500, kRecord);
+  if (is_streamed) add_step(0, kStream);
+  if (scenario != 3) add_step(300, kJoin, "bob");
+  if (scenario == 0) {
+    // Only a guest who waits precedes the meeting.
+    add_step(2000, departure, "bob");
+    add_step(gap_ms, kJoin, "alice");
+  } else if (scenario == 1) {
+    // A guest waits during one meeting for the next.
+    add_step(2000, departure, "alice");
+    add_step(gap_ms, kAdmit, "bob");
+  } else if (scenario == 2) {
+    // A guest who was sent back stays until the next meeting.
+    add_step(1000, kSendToWaitingRoom, "bob");
+    add_step(1000, departure, "alice");
+    add_step(gap_ms, kJoin, "carol");
+  } else if (scenario == 3) {
+    // The only participant visits two breakouts.
+    add_step(2000, kMove, "alice", 1);
+    add_step(gap_ms / 4, kMove, "alice", 2);
+    add_step(gap_ms * 3 / 4, kRecall, "alice");
+  } else {
+    // The meeting ends in a breakout.
+    add_step(1000, kMove, "bob", 1);
+    add_step(500, departure, "alice");
+    add_step(2000, departure, "bob");
+    add_step(gap_ms, kJoin, "carol");
+  }
+  return text + "]\n";
+}
+
 }  // namespace ronde::tools

@@ -97,7 +97,10 @@ class WorkloadGenerator {
     const int duration = fault_end_time_ + kQuietDuration;
     text_ += GenerateRandomScripts(random_, /*script_count=*/4, first_fault_time_, fault_end_time_, duration);
     AddHostScript();
-    return FormatWorkload(duration, /*has_overlapping_faults=*/true);
+    // The checker cannot follow the continuation of its recording in another cell.
+    if (has_restore_ || regions_) return FormatWorkload(duration, /*has_overlapping_faults=*/true);
+    text_ += GenerateRandomMeetingScript(random_);
+    return FormatWorkload(std::max(duration, kMeetingScriptDurationMs), /*has_overlapping_faults=*/true);
   }
 
   // A restore ends every session, and reverts a host's changes.

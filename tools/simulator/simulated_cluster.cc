@@ -148,6 +148,8 @@ void SimulatedCluster::StartNode(int node_index) {
       },
       .bfcp_listeners = {.udp = process.bfcp_socket.get(), .port = kBfcpPort}};
   WebhookTransport* webhook_transport = create_webhook_transport_ ? create_webhook_transport_(host) : nullptr;
+  if (node.live_stream_network.connector == nullptr)
+    node.live_stream_network = {&node.silent_connector, {*RtmpServerPattern::Parse("rtmp://silent.test")}};
   process.node.emplace(
       NodeConfig{.node_id = static_cast<NodeId>(node_index),
                  .zone = fmt::format("zone-{}", layout_.GetZoneOfNode(node_index)),

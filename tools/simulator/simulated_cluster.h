@@ -9,6 +9,7 @@
 #include "tools/loadgen/cluster_driver.h"
 #include "tools/simulator/cluster_conditions.h"
 #include "tools/simulator/sampled_transport.h"
+#include "tools/simulator/silent_connector.h"
 #include "tools/simulator/simulated_control_plane.h"
 #include "tools/simulator/simulated_directory.h"
 
@@ -52,7 +53,7 @@ class SimulatedCluster : public ClusterDriver {
   const Node& GetNode(int node_index) const { return *nodes_.at(node_index).process->node; }
   // A test may change its settings. They last until the node stops.
   RoomNetwork& GetRoomNetwork(int node_index) { return nodes_.at(node_index).process->room_network; }
-  // It allows no destination until a test changes it, and outlasts a restart.
+  // Until a test changes it, it allows only rtmp://silent.test, which never answers. It outlasts a restart.
   LiveStreamNetwork& GetLiveStreamNetwork(int node_index) {
     return nodes_.at(node_index).live_stream_network;
   }
@@ -123,6 +124,7 @@ class SimulatedCluster : public ClusterDriver {
     simulation::SimulatedHost& host;
     ClusterKeyRings keys;
     Counters counters;
+    SilentConnector silent_connector;
     LiveStreamNetwork live_stream_network;
     std::unique_ptr<NodeProcess> process;  // Null while the node is down.
     simulation::SimulatedDisk::Snapshot old_disk;

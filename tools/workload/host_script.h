@@ -39,13 +39,16 @@ enum class HostAction : uint8_t {
   kUnlimit,
   kEnd,
   kReopen,
+  kRecord,
+  kStream,
   // Further API requests about an identity.
   kRemove,
   kReadmit,
   kRecall,
+  kDrop,  // The identity's client ends without a leave.
 };
 
-inline constexpr std::array<std::string_view, 23> kHostActionNames = {"join",
+inline constexpr std::array<std::string_view, 26> kHostActionNames = {"join",
                                                                       "watch",
                                                                       "leave",
                                                                       "resume",
@@ -65,9 +68,12 @@ inline constexpr std::array<std::string_view, 23> kHostActionNames = {"join",
                                                                       "unlimit",
                                                                       "end",
                                                                       "reopen",
+                                                                      "record",
+                                                                      "stream",
                                                                       "remove",
                                                                       "readmit",
-                                                                      "recall"};
+                                                                      "recall",
+                                                                      "drop"};
 
 inline std::string_view GetName(HostAction action) {
   return kHostActionNames.at(static_cast<size_t>(action));

@@ -69,7 +69,9 @@ void CallController::AnswerWaitingReports() {
 
 void CallController::HandleCoordinatorChange(bool is_commit) {
   const CallRecord* record = coordinator_.FindRecord();
+  const bool was_recorded = state_.recording_id.has_value();
   if (record != nullptr) {
+    if (is_commit && record->settings.version > settings_.version) PublishMeetingEnd(*record);
     ApplySettings(record->settings);
     if (!std::exchange(has_checked_roster_, true))
       roster_.RemoveParticipantsIf(std::bind_front(&CallController::IsEvicted, this),
@@ -78,12 +80,27 @@ void CallController::HandleCoordinatorChange(bool is_commit) {
   }
   if (edges_.empty()) return;
   // The edges must end the recording before they admit a participant who is not part of it.
-  if (is_commit && state_.recording_id && !coordinator_.IsRecorded()) return UpdateState();
+  if (is_commit && was_recorded && !coordinator_.IsRecorded()) return UpdateState();
   if (state_.recording_id || state_.has_pending_recording ||
       coordinator_.GetRecordingMonitor().GetRecordingId() ||
       (record != nullptr && ListStreamWriters(*record) != state_.stream_writers) ||
       renditions_.HasUnadmittedKeys() || (is_commit && ListEndedSessions(state_) != state_.ended_ids))
     ScheduleUpdate();
+}
+
+// An admission can end the recorded or streamed meeting. An edge applies the settings before a state that
+// depends on them, so this state does not.
+void CallController::PublishMeetingEnd(const CallRecord& record) {
+  const bool ends_recording = state_.recording_id && !record.settings.end_time && !coordinator_.IsRecorded();
+  const bool ends_streams = state_.stream_writers && !record.settings.end_time && !ListStreamWriters(record);
+  if (state_.version == 0 || is_adoption_pending_ || (!ends_recording && !ends_streams)) return;
+  CallState state = state_;
+  if (ends_recording) {
+    state.recording_id.reset();
+    state.recording_fault.reset();
+  }
+  if (ends_streams) state.stream_writers.reset();
+  PublishState(std::move(state));
 }
 
 std::vector<ParticipantId> CallController::ListEndedSessions(const CallState& state) const {

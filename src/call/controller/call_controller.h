@@ -81,6 +81,7 @@ class CallController {
   std::vector<ParticipantId> ListEndedSessions(const CallState& state) const;
   bool IsEvicted(const Participant& participant) const;
   void HandleCoordinatorChange(bool is_commit);
+  void PublishMeetingEnd(const CallRecord& record);
   void AnswerWaitingReports();
   std::vector<NodeId> ListOutdatedEdges(Epoch settings_version) const;
   void AddTimelineEvent(TimelineEvent event) const;

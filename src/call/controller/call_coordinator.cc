@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "call/protocol/breakout_id.h"
 #include "call/protocol/control_plane_error.h"
 #include "call/state/waiting_session.h"
 
@@ -38,6 +39,23 @@ bool IsUrgent(const CommandRequest::Action& action) {
   return change != nullptr ? IsRestriction(*change)
                            : std::holds_alternative<RecordingStopRequest>(action) ||
                                  std::holds_alternative<StopLiveStream>(action);
+}
+
+// A session that a meeting has moved to a breakout continues that meeting when it returns, as a resume does.
+void AcceptReturn(const CallRecord& record, const Participant& participant, MeetingVerdict& verdict) {
+  const auto entry = record.settings.moves.find(participant.identity);
+  if (!participant.IsFollower() || entry == record.settings.moves.end() ||
+      !IsBreakout(entry->second.destination))
+    return;
+  const uint64_t sequence = entry->second.sequence;
+  const std::optional<RecordingIntent>& recording = record.head.recording;
+  if (recording && !recording->exclusion && recording->binding_sequence < sequence) verdict.absence.reset();
+  const auto is_later_stream = [&](const auto& stream) {
+    return stream.second.progress.IsStarted() && stream.second.sequence > sequence;
+  };
+  if (verdict.streams == MeetingVerdict::Streams::kEnd &&
+      std::ranges::none_of(record.live_streams, is_later_stream))
+    verdict.streams = MeetingVerdict::Streams::kContinue;
 }
 
 CommandResponse CreateResponse(const CallRecord& record, const CommandResult& result) {
@@ -245,13 +263,36 @@ void CallCoordinator::HandleJoin(const JoinCallRequest& request, const Callback<
   // A due command lists the edge in the transaction of the join.
   if (request.microphone_time)
     speech_coverage_.HandleJoin(session.participant.edge_node, *request.microphone_time);
+  const Timestamp deadline = request_time_ + request.timeout;
+  const SessionRecord* predecessor =
+      FindRecord() != nullptr ? FindRecord()->FindSession(session.participant.identity) : nullptr;
+  if (predecessor == nullptr || predecessor->id == session.participant.id ||
+      presence_.HasLeft(predecessor->id) || presence_.GetPresence(predecessor->id).loss_time)
+    return CommitJoin(session, deadline, callback);
+  // A transaction that etcd holds back is committed after its join was refused, and would end a working
+  // connection.
+  probed_join_ids_.insert(session.participant.id);
+  store_.AddRequest({[](const CallRecord&) { return CallCommand{Barrier()}; }, deadline,
+                     [this, session, deadline, callback](const Result<CommandResult>& result) {
+                       const bool is_pending = !probed_join_ids_.extract(session.participant.id).empty();
+                       if (!result) return callback(result.GetError());
+                       if (!is_pending)
+                         return callback(Error{ErrorCode::kUnavailable, "the join was cancelled"});
+                       CommitJoin(session, deadline, callback);
+                     }});
+}
+
+void CallCoordinator::CommitJoin(const NewSession& session, Timestamp deadline,
+                                 const Callback<JoinOutcome>& callback) {
   const auto create_command =
       [this, join = JoinCall{session.participant, session.has_media, session.credentials, session.dialog,
                              session.required_permissions}](const CallRecord& record) {
-        return CallCommand{.action = join, .verdict = JudgeEntry(record, join.participant.identity)};
+        CallCommand command{.action = join, .verdict = JudgeEntry(record, join.participant.identity)};
+        AcceptReturn(record, join.participant, command.verdict);
+        return command;
       };
   store_.AddRequest(
-      {create_command, request_time_ + request.timeout,
+      {create_command, deadline,
        [this, callback, participant_id = session.participant.id](const Result<CommandResult>& result) {
          if (!result) return callback(result.GetError());
          const SessionRecord* stored = FindRecord()->FindSession(participant_id);
@@ -275,6 +316,7 @@ void CallCoordinator::HandleDepartures(std::span<const Departure> departures,
   request_time_ = context_.scheduler.GetNow();
   const Timestamp deadline = request_time_ + LeaveCallRequest::kCommitTimeout;
   for (const Departure& departure : departures) {
+    probed_join_ids_.erase(departure.participant_id);
     if (const std::optional<LeaveCall> leave = presence_.HandleDeparture(FindRecord(), departure))
       store_.AddRequest(
           {[leave](const CallRecord&) { return CallCommand{*leave}; }, deadline, [](const auto&) {}});

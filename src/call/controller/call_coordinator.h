@@ -104,6 +104,7 @@ class CallCoordinator {
   void PrepareStop(Timestamp deadline);
   // An empty `identity` stands for one that has not been in the meeting.
   MeetingVerdict JudgeEntry(const CallRecord& record, const std::string& identity) const;
+  void CommitJoin(const NewSession& session, Timestamp deadline, const Callback<JoinOutcome>& callback);
   void HandleRecord(const CallChanges* changes);
   void HandleObservation();
   void AddCommand(const CommandRequest& request, Timestamp deadline,
@@ -129,6 +130,8 @@ class CallCoordinator {
   CallStore store_;
   DialogSupervisor dialogs_{context_, call_id_, store_};
   uint64_t checked_sequence_ = 0;
+  // The joins that wait for a Barrier, until their edges cancel them.
+  std::multiset<ParticipantId> probed_join_ids_;
   std::deque<RecordingRequest> recording_requests_;
   Timestamp request_time_ = context_.scheduler.GetNow();
   bool is_woken_ = false;

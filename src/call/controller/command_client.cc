@@ -5,6 +5,7 @@
 #include "base/io/backoff.h"
 #include "call/protocol/control_plane_error.h"
 #include "call/protocol/controller_link.h"
+#include "call/state/apply_command.h"
 #include "call/state/call_keys.h"
 
 // See base/io/task.h for why no temporary is part of a co_await expression.
@@ -65,8 +66,16 @@ Task<Result<CallRecord>> ReadStoredCall(const ControllerContext& context, CallId
   Result<CallRecord> record = DecodeCallReads(*response);
   // Settings without a head belong to the copy of another cell's call.
   if (response->reads.at(0).empty()) co_return CallRecord();
-  // The controller clears them before its next command.
-  if (record && record->settings.expiry_time <= context.scheduler.GetWallTime()) record->settings = {};
+  // The read omits the sessions, which prolong some settings.
+  if (!record || record->head.meeting_number != 0) co_return record;
+  // The controller does the same before its next command.
+  const Result<CallChanges> changes =
+      ApplyCommand(*record, {ExpireSettings()}, context.scheduler.GetWallTime());
+  if (changes && changes->settings) {
+    const Epoch version = record->settings.version;
+    record->settings = *changes->settings;
+    record->settings.version = version;
+  }
   co_return record;
 }
 

@@ -52,12 +52,13 @@ ControllerService::ControllerService(const ControllerContext& context, Recording
       }));
   registrations_.push_back(messenger.RegisterRequestHandler<StoredCallRequest>(
       [this](const MessageSender&, const StoredCallRequest& request, const auto& responder) {
-        tasks_.AddTask(ReadStoredCall(context_, request.call_id),
-                       [responder](const Result<CallRecord>& record) {
-                         record ? responder(StoredCall{record->settings, record->head.recording.has_value(),
-                                                       record->head.active_stream_count})
-                                : responder(record.GetError());
-                       });
+        tasks_.AddTask(
+            ReadStoredCall(context_, request.call_id),
+            [responder, has_feed = audio_feeds_.HasFeed(request.call_id)](const Result<CallRecord>& record) {
+              record ? responder(StoredCall{record->settings, record->head.recording.has_value(),
+                                            record->head.active_stream_count, has_feed})
+                     : responder(record.GetError());
+            });
       }));
   registrations_.push_back(messenger.RegisterRequestHandler<CallSequenceRequest>(
       [this](const MessageSender&, const CallSequenceRequest& request, const auto& responder) {

@@ -1,5 +1,6 @@
 #include "call/controller/meeting_presence.h"
 
+#include "call/protocol/breakout_id.h"
 #include "call/protocol/pin_identity.h"
 
 namespace ronde {
@@ -104,8 +105,17 @@ std::optional<RecordedLeave> MeetingPresence::FindProlongation(const CallRecord&
 }
 
 bool MeetingPresence::AwaitsBreakouts(const CallRecord& record, const Meeting& meeting) const {
-  return breakouts_.HasRecentLoss(meeting.loss_timeout) &&
-         !breakouts_.ListMovedIdentities(record, meeting.end_sequence).empty();
+  // A recall into an empty call closes a session in the breakout, whose lost client may still follow it.
+  const auto is_recalled = [&](const auto& entry) {
+    const Move& move = entry.second;
+    return move.recall_time && move.return_number < move.sequence && move.sequence < meeting.end_sequence &&
+           IsBreakout(move.destination) && !record.settings.removals.contains(entry.first) &&
+           meeting.last_leave && meeting.last_leave->time <= *move.recall_time + kResumeGracePeriod &&
+           std::chrono::abs(context_.scheduler.GetWallTime() - *move.recall_time) < meeting.loss_timeout;
+  };
+  return std::ranges::any_of(record.settings.moves, is_recalled) ||
+         (breakouts_.HasRecentLoss(meeting.loss_timeout) &&
+          !breakouts_.ListMovedIdentities(record, meeting.end_sequence).empty());
 }
 
 bool MeetingPresence::AreBreakoutsKnown(const CallRecord& record, const Meeting& meeting) const {

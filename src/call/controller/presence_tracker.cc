@@ -160,29 +160,30 @@ void PresenceTracker::ListDueCommands(const CallRecord& record, std::vector<Call
     if (HasTimeout(record, participant_id, sequence) && has_capacity())
       commands.push_back({ResumeSession{participant_id}});
   }
-  std::vector<LeaveCall> leaves;
+  // An event cannot precede the call's previous one, so those of an outage are committed in their order.
+  std::multimap<WallTime, CallCommand> departures;
   for (const auto& [participant_id, leave] : leaves_) {
-    if (record.FindSession(participant_id) != nullptr) leaves.push_back(leave);
+    if (record.FindSession(participant_id) != nullptr) departures.emplace(leave.time, CallCommand{leave});
   }
-  std::ranges::stable_sort(leaves, {}, &LeaveCall::time);
-  for (const LeaveCall& leave : leaves) {
-    if (has_capacity()) commands.push_back({leave});
-  }
-  if (!commands.empty()) return;
-
   const Timestamp now = context_.scheduler.GetNow();
   for (const ParticipantId participant_id : timed_out_ids_) {
     const SessionRecord* session = record.FindSession(participant_id);
     const auto entry = entries_.find(participant_id);
-    if (session == nullptr || entry == entries_.end() || !HasTimedOut(entry->second) || !has_capacity())
+    if (session == nullptr || entry == entries_.end() || !HasTimedOut(entry->second) ||
+        HasLeft(participant_id))
       continue;
     const WallTime loss_time = ToWallTime(entry->second.report_time);
     if (!session->timeout && HasListenedFor(kParticipantTimeout)) {
-      commands.push_back({TimeOutSession{participant_id, loss_time}});
+      departures.emplace(loss_time + kParticipantTimeout,
+                         CallCommand{TimeOutSession{participant_id, loss_time}});
     } else if (session->timeout && now - entry->second.report_time >= kResumeTokenLifetime) {
-      commands.push_back({LeaveCall{participant_id, loss_time}});
+      departures.emplace(loss_time, CallCommand{LeaveCall{participant_id, loss_time}});
     }
   }
+  for (auto& [time, command] : departures) {
+    if (has_capacity()) commands.push_back(std::move(command));
+  }
+  if (!commands.empty()) return;
   // After a step of the clock in either direction, the meeting ends at once.
   if (record.head.meeting_number != 0 && record.GetOpenSessionCount() == 0 &&
       std::chrono::abs(context_.scheduler.GetWallTime() - record.head.presence_time) >= kEmptyMeetingTimeout)

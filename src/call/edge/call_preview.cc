@@ -123,7 +123,7 @@ void DescribeCall(const EdgeContext& context, const Entrant& entrant, std::optio
                                            const StoredCall& stored, bool is_complete) {
                    CallPreview preview = CreatePreview(entrant, participant_count, stored);
                    preview.is_complete = is_complete;
-                   preview.has_audio_feed = has_audio_feed;
+                   preview.has_audio_feed = has_audio_feed || stored.has_audio_feed;
                    preview.call_node = node;
                    CheckEntry(context, remote_home, entrant, stored.settings, std::move(preview), on_preview);
                  };
@@ -132,7 +132,7 @@ void DescribeCall(const EdgeContext& context, const Entrant& entrant, std::optio
                                     description->active_stream_count},
                                    /*is_complete=*/true);
                  }
-                 CallHomeNode(context, remote_home, context.membership.GetSelf().identity.id,
+                 CallHomeNode(context, remote_home, SelectController(context.membership, entrant.call_id).id,
                               StoredCallRequest{entrant.call_id}, kStoreTimeout,
                               [callback, known = description ? StoredCall{description->settings,
                                                                           /*has_active_recording=*/true,

@@ -4,6 +4,7 @@
 
 #include "call/protocol/cell_placement.h"
 #include "call/protocol/control_plane_error.h"
+#include "call/protocol/inspection_messages.h"
 #include "call/protocol/placement_request.h"
 
 namespace ronde {
@@ -54,6 +55,18 @@ Error ToJoinError(const Error& error) {
   const bool names_other_cause =
       error.code == ErrorCode::kUnavailable && error.cause != MakeControlPlaneError("").cause;
   return names_other_cause ? MakeControlPlaneError(error.message) : error;
+}
+
+bool HasOnlyOtherCodecs(const std::vector<Participant>& publishers, const std::vector<Codec>& codecs) {
+  bool has_video = false;
+  for (const Participant& publisher : publishers) {
+    for (const VideoSource& source : publisher.sources) {
+      if (source.profile != StreamProfile::kDecodeOnly && std::ranges::count(codecs, source.codec) > 0)
+        return false;
+      has_video = true;
+    }
+  }
+  return has_video;
 }
 
 }  // namespace
@@ -259,7 +272,28 @@ Status ClientConnection::AdmitLoad(const JoinRequest& join) {
   }
   if (Status status = overload.AdmitClient(priority, admission_.call_id); !status) return status;
   RegisterLoad(priority, join);
-  return PrepareSession(join);
+  return join.exclusive_codecs.empty() ? PrepareSession(join) : CheckCodecsAndPrepare(join);
+}
+
+// It precedes the commit, which replaces the identity's earlier session.
+Status ClientConnection::CheckCodecsAndPrepare(const JoinRequest& join) {
+  const NodeId controller_id = FindCallController(host_.context.membership, admission_.call_id).id;
+  is_joining_ = true;
+  host_.context.messenger.Call(
+      controller_id, DescribeCallRequest{admission_.call_id},
+      kCommitTimeout + 2 * host_.context.membership.GetRoundTrip(controller_id),
+      guard_.Bind([this, join](const Result<std::optional<CallDescription>>& call) {
+        is_joining_ = false;
+        if (IsClosing()) return;
+        if (!call) return CloseWithError(MakeControlPlaneError(call.GetError().message));
+        if (*call && HasOnlyOtherCodecs((*call)->publishers, join.exclusive_codecs)) {
+          return CloseWithError(
+              {ErrorCode::kInvalidArgument,
+               "the offer has no codec of the call's video, and neither H.264 nor VP8 for a transcode"});
+        }
+        if (const Status status = PrepareSession(join); !status) CloseWithError(status.GetError());
+      }));
+  return kOk;
 }
 
 void ClientConnection::RegisterLoad(ClientPriority priority, const JoinRequest& join) {

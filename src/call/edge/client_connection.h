@@ -109,6 +109,7 @@ class ClientConnection {
   Status FindCallAndJoin(const JoinRequest& join);
   Status AdmitLoad(const JoinRequest& join);
   // Answers the offer, and has a new participant's join committed.
+  Status CheckCodecsAndPrepare(const JoinRequest& join);
   Status PrepareSession(const JoinRequest& join);
   TimeDelta GetCommitTimeout(const JoinRequest& join) const;
   void HandleJoinOutcome(const JoinRequest& join, const PreparedOffer& offer,

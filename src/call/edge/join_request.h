@@ -52,6 +52,9 @@ struct JoinRequest {
   bool selects_region = false;  // The client can choose among the regions, and has not yet.
   bool has_signalling_connection = true;
   std::optional<JoinSequence> sequence;  // Only with `token`.
+  // The codecs of a player that can receive no transcode. It is refused if the call has video, and none in
+  // these.
+  std::vector<Codec> exclusive_codecs;
 };
 
 // What a client carries from its node to its standby, which would otherwise have to measure or assume it.

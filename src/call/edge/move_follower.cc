@@ -25,6 +25,7 @@ MoveFollower::MoveFollower(const EdgeContext& context, Admission origin, const F
       admission_(std::move(origin)),
       backoff_(kRetryPolicy) {
   Participant& participant = admission_.participant;
+  is_member_ = participant.entry_right == EntryRight::kMember;
   // Two nodes may follow the move, one of them for a connection that its client has left. The later
   // generation stays, in whichever order they commit.
   if (participant.session_number != 0) {
@@ -89,7 +90,8 @@ void MoveFollower::HandleOutcome(const Result<JoinOutcome>& outcome) {
     std::tie(admission_.call_id, admission_.participant.move_number) = std::move(path_.back());
     path_.pop_back();
     // No host has asked for this join.
-    admission_.participant.entry_right = EntryRight::kGuest;
+    admission_.participant.entry_right =
+        is_member_ && path_.empty() ? EntryRight::kMember : EntryRight::kGuest;
     context_.counters.Increment("edge_refused_moves");
     return attempt_timer_.StartAfter({});
   }

@@ -36,6 +36,8 @@ class MoveFollower {
   Admission admission_;
   // Each call that has forwarded the participant, with the `Forwarding::source_sequence`.
   std::vector<std::pair<CallId, uint64_t>> path_;
+  // The token of the first call in `path_` passes its waiting room.
+  bool is_member_ = false;
   int forwarding_count_ = 0;
   Backoff backoff_;
   Timer attempt_timer_{context_.scheduler, [this] { ResolveHome(); }};

@@ -10,8 +10,9 @@ struct StoredCall {
   CallSettings settings;
   bool has_active_recording = false;
   std::optional<uint32_t> active_stream_count;  // See `CallHead`.
+  bool has_audio_feed = false;                  // Only the call's controller knows it.
 
-  RONDE_SERIALIZE(settings, has_active_recording, active_stream_count)
+  RONDE_SERIALIZE(settings, has_active_recording, active_stream_count, has_audio_feed)
 };
 
 // Any node answers it, without the call's controller.

@@ -44,7 +44,8 @@ Status Apply(Transition& transition, const ClaimCall& command) {
 
 Result<CallChanges> ApplyCommand(const CallRecord& record, const CallCommand& command, WallTime now,
                                  std::optional<CallSettings>* spare_settings) {
-  Transition transition{record, now, command.limits, command.verdict, spare_settings};
+  Transition transition{
+      record, now, command.limits, command.verdict, spare_settings, command.request_time.value_or(now)};
   CallChanges& changes = transition.changes;
   auto& results = changes.head.recent_results;
   if (const auto repeated = std::ranges::find(results, command.id, &RecentResult::command_id);

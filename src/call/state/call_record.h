@@ -250,8 +250,8 @@ struct CallHead {
   // Of all joins. They stand in for those of an identity that is removed after its session has ended.
   JoinCredentials credentials;
   uint32_t pending_dial_count = 0;
-  // The hashed identities that have just left a call with a lock or a waiting room, the oldest first. A page
-  // that is reloaded passes both.
+  // The hashed identities that have just left a call with a lock, a limit or a waiting room, the oldest
+  // first. A page that is reloaded passes them.
   std::vector<std::pair<uint64_t, WallTime>> recent_leavers;
   // Added to the cluster generation in the epochs of its renditions, which so exceed those of its lost homes.
   uint32_t generation_offset = 0;

@@ -134,10 +134,10 @@ Result<bool> DecideEntry(Transition& transition, const JoinCall& command) {
   const SessionRecord* predecessor = record.FindSession(participant.identity);
   const bool is_present = predecessor != nullptr && !predecessor->timeout;
   const bool is_recent_leaver = IsRecentLeaver(transition, participant.identity);
-  if (policy.is_locked && !is_present && !is_recent_leaver &&
-      !IsRecentLeaver(transition, participant.identity, /*was_waiting=*/true))
-    return refuse(DepartureReason::kLocked);
-  if (policy.max_participant_count != 0 && !is_present &&
+  const bool is_new = !is_present && !is_recent_leaver &&
+                      !IsRecentLeaver(transition, participant.identity, /*was_waiting=*/true);
+  if (policy.is_locked && is_new) return refuse(DepartureReason::kLocked);
+  if (policy.max_participant_count != 0 && is_new &&
       record.GetOpenSessionCount() >= policy.max_participant_count)
     return refuse(DepartureReason::kFull);
   const bool was_admitted =
@@ -185,8 +185,7 @@ void RecordLeaver(Transition& transition, const SessionRecord& session) {
   auto& leavers = transition.head.recent_leavers;
   std::erase_if(leavers,
                 [&](const auto& leaver) { return leaver.second + kLeaverRetention < transition.now; });
-  if ((!settings.entry_policy.is_locked && !settings.entry_policy.has_waiting_room) || session.timeout)
-    return;
+  if (settings.entry_policy == EntryPolicy() || session.timeout) return;
   const bool is_waiting = settings.GetAccess(session.ToParticipant()).is_waiting;
   // Guests who only wait do not displace those who were in the call.
   if (is_waiting && leavers.size() >= kMaxLeaverCount / 2) return;

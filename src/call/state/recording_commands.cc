@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "call/state/transition.h"
+#include "recording/model/recording_id.h"
 
 namespace ronde {
 namespace {
@@ -111,6 +112,17 @@ void StopActiveRecording(Transition& transition, StopReason reason, WallTime tim
   AddRecordingEvent(transition, CallEventType::kRecordingStopped).stop_reason = reason;
   transition.changes.result.recording_id = transition.head.recording->id;
   transition.head.recording.reset();
+}
+
+void EndCallRecording(Transition& transition) {
+  std::optional<RecordingIntent>& recording = transition.head.recording;
+  const WallTime now = transition.now;
+  if (!recording || !IsDelayedBeyond(transition.request_time, recording->request_time, now) ||
+      (recording->IsBound() && GetCreationTime(recording->id) < transition.request_time))
+    return StopActiveRecording(transition, StopReason::kCallEnded, now);
+  // If it has a meeting, that ends here, and no join continues it.
+  recording->absence.reset();
+  std::ignore = Apply(transition, MarkAbsence{{now, now - kRejoinTimeout, now + kRejoinTimeout}});
 }
 
 Status Apply(Transition& transition, const BeginRecording& command) {

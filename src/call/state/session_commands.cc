@@ -212,6 +212,7 @@ Status Apply(Transition& transition, const TimeOutSession& command) {
   if (stored == nullptr || stored->timeout) return kOk;
   ReportDeparture(transition, *stored, DepartureReason::kTimeout,
                   std::min(transition.now, command.loss_time + kParticipantTimeout));
+  RecordLeaver(transition, *stored);
   SessionRecord session = *stored;
   session.timeout = {transition.TakeSequence(), command.loss_time,
                      transition.record.settings.GetAccess(session.ToParticipant()).is_waiting};

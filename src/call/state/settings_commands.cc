@@ -84,7 +84,7 @@ void EndCall(Transition& transition, CallSettings& settings) {
   head.recent_leavers.clear();
   head.end_sequence = settings.min_session_number = transition.TakeSequence();
   head.stop_request_time = transition.now;
-  StopActiveRecording(transition, StopReason::kCallEnded, transition.now);
+  EndCallRecording(transition);
 }
 
 Status Apply(Transition& transition, const ChangeSettings& command) {

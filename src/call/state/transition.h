@@ -15,6 +15,7 @@ struct Transition {
   const TenantLimits limits;
   MeetingVerdict verdict;
   std::optional<CallSettings>* spare_settings = nullptr;  // See `ApplyCommand`.
+  const WallTime request_time = now;
   CallChanges changes{record.head};
   CallHead& head = changes.head;
 
@@ -159,6 +160,8 @@ void AddRecordedEntry(Transition& transition, const SessionRecord& session, bool
 void RemoveRecordedEntry(Transition& transition, const SessionRecord& session);
 // For a new controller. Marks a gap if a lost participant may have resumed without a commit.
 void MarkUnconfirmedAbsence(Transition& transition);
+// For the end of the call. It spares a recording whose start has overtaken that request.
+void EndCallRecording(Transition& transition);
 void StopActiveRecording(Transition& transition, StopReason reason, WallTime time);
 
 }  // namespace ronde

@@ -81,8 +81,8 @@ void LiveStreamWriter::MaintainConnection() {
       error_.reset();
       return backoff_.Reset();
     }
+    if (!std::exchange(error_, status.GetError()) || connection_->GetFrameTime()) failure_time_ = now;
     connection_.reset();
-    if (!std::exchange(error_, status.GetError())) failure_time_ = now;
     has_given_up_ = now - failure_time_ >= (has_been_live_ ? kReconnectionTimeout : kFirstConnectionTimeout);
     retry_time_ = now + backoff_.TakeDelay(context_.scheduler);
   }

@@ -36,7 +36,7 @@ class LiveStreamWriter {
   Backoff backoff_;
   Timestamp retry_time_;
   Timestamp connect_time_;
-  // Of the last connection, and the time of the first failure since one was stable.
+  // Of the last connection, and the time of the first failure since one was live.
   std::optional<Error> error_;
   Timestamp failure_time_;
   bool has_given_up_ = false;

@@ -139,7 +139,16 @@ Result<JoinRequest> CreateWhepJoinRequest(const ApiRequest& request) {
                              fmt::join(kViewLayoutNames, ", "))};
   }
   if (const Status status = CheckReceiveSlots(*tracks, *layout); !status) return status.GetError();
-  return JoinRequest{.token = request.bearer_credential, .sdp = sdp, .view = {*layout}};
+  std::vector<Codec> codecs;
+  for (const TrackParameters& track : *tracks) {
+    if (track.kind == MediaKind::kVideo)
+      std::ranges::transform(track.formats, std::back_inserter(codecs), &PayloadFormat::codec);
+  }
+  if (!std::ranges::all_of(codecs, HasSpatialLayers)) codecs.clear();
+  return JoinRequest{.token = request.bearer_credential,
+                     .sdp = sdp,
+                     .view = {*layout},
+                     .exclusive_codecs = std::move(codecs)};
 }
 
 }  // namespace ronde

@@ -70,7 +70,7 @@ class WhipService::Session final : public ClientObserver {
         url_(fmt::format("{}{}/{}", service.public_url_, path, id_)),
         connection_(connection),
         responder_(std::move(responder)),
-        answer_timer_(service.scheduler_, [this] { SendAnswer(); }) {
+        answer_timer_(service.scheduler_, [this] { SendResponse(std::move(answer_)); }) {
     service_.sessions_.emplace(id_, this);
   }
   ~Session() override { service_.sessions_.erase(id_); }
@@ -80,8 +80,7 @@ class WhipService::Session final : public ClientObserver {
   void HandleSourceError(SourceKind /*kind*/, std::string_view cause) override { source_error_ = cause; }
 
   void HandleJoined(const JoinResponse& response) override { answer_ = CreateAnswer(response, url_); }
-  // Only this event shows that the participant was not removed from the call. Its first slots follow in the
-  // same task.
+  // Only this event shows that the participant was not removed from the call.
   void HandleCallOverview(const Broadcast<CallOverview>& /*overview*/) override {
     if (responder_) answer_timer_.StartAfter(0us);
   }
@@ -89,23 +88,10 @@ class WhipService::Session final : public ClientObserver {
   void HandleAccess(const ParticipantAccess& access) override {
     if (responder_ && access.is_waiting) answer_timer_.StartAfter(0us);
   }
-  void HandleSlots(std::span<const ReceiveSlotAssignment> slots) override {
-    lacks_codec_ = !slots.empty() && std::ranges::all_of(slots, [](const ReceiveSlotAssignment& slot) {
-      return slot.decision->mode == DeliveryMode::kPause &&
-             slot.decision->reason == DeliveryReason::kCodecUnsupported;
-    });
-  }
   void HandleFailure(const Error& error) override { SendResponse(MakeErrorResponse(error)); }
   void HandleEviction(DepartureReason reason) override { HandleFailure(MakeEvictionError(reason)); }
 
  private:
-  void SendAnswer() {
-    if (!lacks_codec_) return SendResponse(std::move(answer_));
-    HandleFailure(MakeSdpError(
-        "the offer has no codec of the call's video, and neither H.264 nor VP8 for a transcode"));
-    Leave();
-  }
-
   // After the first response, HTTP has no way to pass an event on.
   void SendResponse(HttpResponse response) {
     if (responder_) std::exchange(responder_, nullptr)(std::move(response));
@@ -118,7 +104,6 @@ class WhipService::Session final : public ClientObserver {
   std::string source_error_;
   HttpResponder responder_;
   HttpResponse answer_;
-  bool lacks_codec_ = false;
   Timer answer_timer_;
 };
 

@@ -77,7 +77,7 @@ TEST_F(ServerApiTest, RefusesAWhepOfferThatCanPlayNoneOfTheVideo) {
   DialRoom(0);
   const DtlsContext dtls_context;
   for (const auto& [codec, expected_status] :
-       {std::pair(Codec::kAv1, 400), {Codec::kVp8, 201}, {Codec::kH264, 201}}) {
+       {std::pair(Codec::kAv1, 400), {Codec::kVp8, 201}, {Codec::kH264, 201}, {Codec::kVp9, 400}}) {
     const ClientOffer offer(client_host_, dtls_context,
                             {{MediaKind::kVideo, TrackDirection::kReceive, {codec}}});
     const std::string token = CreateJoinToken(
@@ -86,6 +86,9 @@ TEST_F(ServerApiTest, RefusesAWhepOfferThatCanPlayNoneOfTheVideo) {
     EXPECT_EQ(SendRequest({"POST", "/v1/whep", "Bearer " + token, offer.GetSdp(), "application/sdp"}).status,
               expected_status);
   }
+  // The last refusal has left the session of the same identity.
+  world_.RunFor(1s);
+  EXPECT_EQ(RequestJson("GET", "/v1/calls/call").at("participant_count"), 2);
 }
 
 TEST_F(ServerApiTest, DocumentDescribesEveryRouteAndResponse) {

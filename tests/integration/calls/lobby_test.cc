@@ -42,6 +42,20 @@ class LobbyTest : public ApiTest {
   }
 };
 
+TEST_F(LobbyTest, PreviewOfAnEmptyCallReportsItsAudioFeed) {
+  std::unique_ptr<WebSocket> feed;
+  client_host_.ConnectWebSocket(cluster_.GetEndpoints().http_addresses.at(1), "/v1/calls/call/audio", 500ms,
+                                [&](Result<std::unique_ptr<WebSocket>> result) {
+                                  feed = *std::move(result);
+                                  feed->SetCallbacks({[](std::string_view) {}, [] {}});
+                                  feed->SendMessage(json::serialize(json::object{
+                                      {"type", "start"}, {"key", cluster_.GetEndpoints().keys.api_key}}));
+                                });
+  world_.RunFor(2s);
+  ASSERT_EQ(RequestJson("GET", "/v1/calls/call/audio").at("is_running"), true);
+  EXPECT_TRUE(FetchPreview(CreateToken("bob", true)).as_object().contains("audio_feed"));
+}
+
 TEST_F(LobbyTest, PreviewDescribesTokenAndCallWithoutJoining) {
   json::object empty_preview = FetchPreview(CreateToken("bob", false)).as_object();
   EXPECT_FALSE(empty_preview.at("standbys").as_array().empty());

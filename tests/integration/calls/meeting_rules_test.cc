@@ -147,6 +147,86 @@ TEST_F(MeetingRulesTest, AdmitAllPassesOverAnAbsentIdentity) {
   EXPECT_FALSE(IsWaiting(wes));
 }
 
+TEST_F(MeetingRulesTest, DelayedEndSparesALaterRecording) {
+  SetNodeSeparated(edge_index_, true);
+  SendEndRequest(edge_index_);
+  recording_path_ = StartRecording();
+  SetNodeSeparated(edge_index_, false);
+  world_.RunFor(3s);
+  EXPECT_FALSE(GetField("/v1/calls/call", "ended_at_us").is_null());
+  EXPECT_EQ(GetField(recording_path_, "state"), "recording");
+}
+
+TEST_F(MeetingRulesTest, RefusedJoinLeavesTheConnectionOfItsIdentity) {
+  const ScriptedParticipant& alice = Join("alice", edge_index_);
+  GetMetadata().SetLatency(480ms);
+  ExpectRefusedJoin("alice", api_node_index_);
+  GetMetadata().SetLatency(1ms);
+  world_.RunFor(3s);
+  EXPECT_TRUE(alice.IsInCall());
+}
+
+TEST_F(MeetingRulesTest, IdentityThatHasJustLeftOrTimedOutPassesTheLockAndTheLimit) {
+  Join("host", edge_index_);
+  ScriptedParticipant& reloading = Join("reloading", edge_index_);
+  ScriptedParticipant& lost = Join("lost", edge_index_);
+  RequestJson("PATCH", "/v1/calls/call", R"({"max_participants": 1})");
+  Leave(reloading);
+  EXPECT_TRUE(JoinAs(Role::kGuest, "reloading", edge_index_).IsInCall());
+  EXPECT_FALSE(JoinAs(Role::kGuest, "stranger", edge_index_).IsInCall());
+  RequestJson("PATCH", "/v1/calls/call", R"({"max_participants": 0, "is_locked": true})");
+  lost.CloseConnection();
+  world_.RunFor(23s);
+  EXPECT_TRUE(JoinAs(Role::kGuest, "lost", edge_index_).IsInCall());
+}
+
+TEST_F(MeetingRulesTest, MemberWhoseMoveIsRefusedDoesNotWait) {
+  EnableWaitingRoom();
+  Move("mia", "call", "call.breakout-1");
+  RequestJson("POST", "/v1/calls/call.breakout-1/end");
+  EXPECT_TRUE(JoinAs(Role::kMember, "mia", edge_index_).IsInCall());
+}
+
+TEST_F(MeetingRulesTest, ReadOfExpiredSettingsHasWhatAJoinEnforces) {
+  Leave(JoinAs(Role::kGuest, "alice", edge_index_));
+  RequestJson("PATCH", "/v1/calls/call", R"({"is_locked": true})");
+  world_.RunFor(70s);
+  const std::string key = GetCallKey(kCallSettingsPrefix, "call");
+  CallSettings settings = *CallSettingsFormat::Decode(GetMetadata().ReadRange({key}).at(0).value, key);
+  settings.expiry_time = client_host_.GetWallTime() - 1s;
+  ASSERT_TRUE(GetMetadata().ApplyTransaction({.writes = {{key, CallSettingsFormat::Encode(settings)}}}));
+  EXPECT_EQ(GetField("/v1/calls/call", "is_locked"), true);
+  EXPECT_FALSE(JoinAs(Role::kGuest, "stranger", edge_index_).IsInCall());
+}
+
+TEST_F(MeetingRulesTest, TimeoutDuringAnOutageKeepsItsTime) {
+  ScriptedParticipant& lost = Join("lost", edge_index_);
+  ScriptedParticipant& leaver = Join("leaver", edge_index_);
+  GetMetadata().SetAvailable(false);
+  lost.CloseConnection();
+  const WallTime loss_time = client_host_.GetWallTime();
+  world_.RunFor(50s);
+  Leave(leaver);
+  GetMetadata().SetAvailable(true);
+  world_.RunFor(10s);
+  const auto event = std::ranges::find_if(events_, [](const json::value& candidate) {
+    return candidate.at("type") == "participant.left" && candidate.at("identity") == "lost";
+  });
+  ASSERT_NE(event, events_.end());
+  EXPECT_LT(WallTime(TimeDelta(event->at("time_us").to_number<int64_t>())), loss_time + 22s);
+}
+
+TEST_F(MeetingRulesTest, StreamThatIsLiveBetweenItsFailuresDoesNotFail) {
+  Join("alice", edge_index_);
+  StartRecordingAndStream();
+  RequestJson("POST", recording_path_ + "/stop");
+  for (int count = 0; count < 32; ++count) {
+    server_.CloseConnections();
+    world_.RunFor(20s);
+  }
+  EXPECT_EQ(GetField(stream_path_, "state"), "live");
+}
+
 class AdmissionTest : public MeetingRulesTest, public testing::WithParamInterface<const char*> {
  protected:
   AdmissionTest() {
@@ -250,6 +330,14 @@ TEST_F(BreakoutMeetingTest, WaitsForAResumeInABreakout) {
   Reconnect(alice_, edge_index_);
   world_.RunFor(2s);
   Move("alice", "call.breakout-1", "call");
+  ExpectRecordedAndStreamed(alice_);
+}
+
+TEST_F(BreakoutMeetingTest, WaitsForALostParticipantWhoWasRecalled) {
+  alice_.CloseConnection();
+  Move("alice", "call", "call");
+  world_.RunFor(15s);
+  Reconnect(alice_, edge_index_);
   ExpectRecordedAndStreamed(alice_);
 }
 

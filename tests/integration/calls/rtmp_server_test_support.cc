@@ -75,6 +75,13 @@ SimulatedRtmpServer::SimulatedRtmpServer(SimulatedCluster& cluster, int node_cou
 
 SimulatedRtmpServer::~SimulatedRtmpServer() = default;
 
+void SimulatedRtmpServer::CloseConnections() {
+  for (const std::shared_ptr<Session>& session : sessions_) {
+    if (const auto callbacks = session->callbacks.lock())
+      callbacks->on_closed({ErrorCode::kUnavailable, "the server has closed the connection"});
+  }
+}
+
 void SimulatedRtmpServer::TransferData() {
   std::erase_if(sessions_, [this](const std::shared_ptr<Session>& session) {
     const bool is_closed = session->callbacks.expired();

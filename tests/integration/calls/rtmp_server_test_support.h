@@ -33,6 +33,8 @@ class SimulatedRtmpServer {
   SimulatedRtmpServer(SimulatedCluster& cluster, int node_count, simulation::SimulatedHost& host);
   ~SimulatedRtmpServer();
 
+  void CloseConnections();
+
   std::map<std::string, Channel> channels;
 
  private:

@@ -1,0 +1,11 @@
+# CONN-1, OPS-4: after an outage, a timeout got the time of somebody's later leave
+
+Found by a model tester. The difference was billed.
+
+**Cause.** An event cannot precede the previous one, and all leaves were committed before any timeout.
+
+**Fix.** Both are committed in the order of their times. **Still open:** a controller that starts during the outage commits the leaves of different edges in the order of their arrival.
+
+**Cost.** None.
+
+**Test.** `MeetingRulesTest.TimeoutDuringAnOutageKeepsItsTime`.
