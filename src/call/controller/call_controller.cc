@@ -506,6 +506,11 @@ void CallController::UpdateState() {
     is_composite_recorded_ = true;
   }
   state.renditions = renditions_.ListStatuses();
+  const auto composite = std::ranges::find(state.renditions, kMainComposite, &RenditionStatus::key);
+  monitor.SetComposite(
+      composite != state.renditions.end() && composite->location
+          ? std::optional(CompositeWriter{composite->location->origin, composite->location->epoch})
+          : std::nullopt);
   coordinator_.SetSlotDemand(renditions_.GetSlotDemand());
   state.composite_rungs = renditions_.GetCompositeRungs();
   state.has_composite_variants = renditions_.HasCompositeVariants();

@@ -166,7 +166,9 @@ void CallCoordinator::ListSpeechEdgeUpdate(const CallRecord& record,
 CallCommand CallCoordinator::CreateStopPreparation(const CallRecord& record) const {
   if (!MayRecordSpeech(record)) return {Barrier()};
   const RecordingId& id = record.head.recording->id;
-  return {UpdateSpeechEdges{id, speech_coverage_.ListUnconfirmedEdges(id)}};
+  return {UpdateSpeechEdges{.recording_id = id,
+                            .listed_edges = speech_coverage_.ListUnconfirmedEdges(id),
+                            .composite = monitor_.FindComposite()}};
 }
 
 void CallCoordinator::PrepareStop(Timestamp deadline) {

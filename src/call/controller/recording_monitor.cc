@@ -8,6 +8,7 @@ namespace {
 // A recording whose writer is silent for this long is not being saved. It outlasts the failover of a writer.
 constexpr TimeDelta kWriterTimeout = 4500ms;
 static_assert(kWriterTimeout > 2 * kWriterStatusInterval);
+constexpr TimeDelta kTrackFaultTimeout = kWriterStatusInterval + 500ms;
 // The participants of a failed node resume within this time of a new participant's join.
 constexpr TimeDelta kExclusionReportDelay = 3s;
 
@@ -15,7 +16,8 @@ constexpr TimeDelta kExclusionReportDelay = 3s;
 
 void RecordingMonitor::SetRecording(const std::optional<RecordingId>& recording_id,
                                     std::optional<SaveFault> fault) {
-  if (recording_id != recording_.id) recording_ = {.id = recording_id, .fault = fault};
+  if (recording_id != recording_.id)
+    recording_ = {.id = recording_id, .fault = fault, .composite_fault = fault};
 }
 
 void RecordingMonitor::SetObservation(Observation observation) {
@@ -54,6 +56,12 @@ void RecordingMonitor::AddRefusal(WallTime start_time) {
 }
 
 void RecordingMonitor::HandleWriterStatus(NodeIdentity writer, const WriterStatus& status) {
+  if (status.is_track) {
+    if (status.recording_id != recording_.id) return;
+    recording_.track_fault = status.fault;
+    recording_.track_fault_deadline = context_.scheduler.GetNow() + kTrackFaultTimeout;
+    return UpdateFault(fmt::format("speech on node_id={}: {}", ToInteger(writer.id), status.detail));
+  }
   if (status.recording_id != recording_.id || status.epoch < recording_.writer_epoch ||
       !recording_.expects_writer)
     return;
@@ -66,6 +74,8 @@ void RecordingMonitor::HandleWriterStatus(NodeIdentity writer, const WriterStatu
 
 void RecordingMonitor::RunMaintenance() {
   const Timestamp now = context_.scheduler.GetNow();
+  if (now >= recording_.track_fault_deadline && std::exchange(recording_.track_fault, std::nullopt))
+    UpdateFault({});
   const bool is_refused = recording_.refusal_start_time.has_value();
   // The writer's silence says nothing while this node is cut off, unless the call has no composite.
   if (!context_.membership.HasAuthority() && !is_refused) recording_.writer_deadline = now + kWriterTimeout;
@@ -90,6 +100,13 @@ std::optional<NodeIdentity> RecordingMonitor::FindSuspendedWriter() const {
 }
 
 void RecordingMonitor::SetFault(std::optional<SaveFault> fault, std::string_view detail) {
+  recording_.composite_fault = fault;
+  UpdateFault(detail);
+}
+
+void RecordingMonitor::UpdateFault(std::string_view detail) {
+  const std::optional<SaveFault> fault =
+      recording_.composite_fault ? recording_.composite_fault : recording_.track_fault;
   const std::optional<SaveFault> previous_fault = std::exchange(recording_.fault, fault);
   if (previous_fault == fault) return;
   if (fault) {

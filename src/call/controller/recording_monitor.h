@@ -26,6 +26,8 @@ class RecordingMonitor {
   void SetRecording(const std::optional<RecordingId>& recording_id, std::optional<SaveFault> fault);
   void SetObservation(Observation observation);
   void SetCompositeRefused(bool is_refused);
+  // Absent while no composite runs.
+  void SetComposite(std::optional<CompositeWriter> composite) { composite_ = composite; }
   // The composite has been refused from `start_time` until now.
   void AddRefusal(WallTime start_time);
   void HandleWriterStatus(NodeIdentity writer, const WriterStatus& status);
@@ -35,6 +37,10 @@ class RecordingMonitor {
 
   const std::optional<RecordingId>& GetRecordingId() const { return recording_.id; }
   std::optional<SaveFault> GetFault() const { return recording_.fault; }
+  // Returns the encoder that may hold video for the recording.
+  std::optional<CompositeWriter> FindComposite() const {
+    return recording_.expects_writer ? composite_ : std::nullopt;
+  }
   bool HasMedia() const { return observation_.has_media; }
   // Returns the live node that had the writer when the meeting last lost all its participants.
   std::optional<NodeIdentity> FindSuspendedWriter() const;
@@ -51,7 +57,12 @@ class RecordingMonitor {
     std::optional<NodeIdentity> suspended_writer;
     // Since when the call has had participants who are not recorded.
     std::optional<Timestamp> exclusion_time;
+    // `composite_fault`, or else `track_fault`.
     std::optional<SaveFault> fault;
+    std::optional<SaveFault> composite_fault;
+    // Of the last track ledger that has reported one. It ends at `track_fault_deadline`.
+    std::optional<SaveFault> track_fault;
+    Timestamp track_fault_deadline;
     // It is reported even if it ends before the metadata store returns.
     std::optional<SaveFault> uncommitted_fault;
     std::optional<WallTime> media_start_time;
@@ -60,11 +71,14 @@ class RecordingMonitor {
     std::optional<ReportMissingEncoder> uncommitted_refusal;
   };
 
+  // Of the composite.
   void SetFault(std::optional<SaveFault> fault, std::string_view detail = {});
+  void UpdateFault(std::string_view detail);
 
   const ControllerContext& context_;
   const std::function<void()> on_changed_;
   Observation observation_;
+  std::optional<CompositeWriter> composite_;
   Recording recording_;
 };
 

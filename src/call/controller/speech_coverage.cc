@@ -46,7 +46,7 @@ void SpeechCoverage::HandleRecord(const CallRecord& record) {
     for (const auto& [node, edge] : edges_) {
       if (edge.is_committed || edge.CanHaveSpeech()) stopping_edges_.insert(node);
     }
-    if (!stopping_edges_.empty()) tasks_.AddTask(ConfirmStop(*previous_id));
+    tasks_.AddTask(ConfirmStop(*previous_id));
   }
   if (recording) {
     for (const auto& [node, start_time] : recording->speech_edges) AdoptEdge(node, start_time);
@@ -202,7 +202,7 @@ UpdateSpeechEdges SpeechCoverage::CreateUpdate(const CallRecord& record, bool is
 Task<Status> SpeechCoverage::ConfirmStop(RecordingId recording_id) {
   Backoff backoff(kRetryPolicy);
   while (true) {
-    const Status status = co_await recording_service_.ConfirmPendingEdges(recording_id);
+    const Status status = co_await recording_service_.ConfirmStop(recording_id);
     if (status || status.GetError().code != ErrorCode::kUnavailable) co_return status;
     co_await SleepFor(context_.scheduler, backoff.TakeDelay(context_.scheduler));
   }

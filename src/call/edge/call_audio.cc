@@ -30,7 +30,7 @@ CallAudio::CallAudio(const EdgeContext& context, CallId call_id, Callbacks callb
   ApplyState({}, {});
   if (!context.create_speech_sink) return;
   speech_sink_ = context.remote_cells != nullptr ? std::make_unique<SpeechForwarder>(context, call_id_)
-                                                 : context.create_speech_sink();
+                                                 : context.create_speech_sink(/*is_forwarded=*/false);
   speech_sink_->ObserveTrackStatus(callbacks_.on_track_changed);
 }
 
@@ -69,8 +69,13 @@ bool CallAudio::FinishRecording(const std::string& recording_id, TimeDelta start
 
 std::optional<TimeDelta> CallAudio::FindUncommittedAge() const {
   const std::optional<TrackStatus> status = speech_sink_ ? speech_sink_->GetTrackStatus() : std::nullopt;
-  if (!status || status->is_committed) return std::nullopt;
-  return std::max(0us, context_.scheduler.GetWallTime() - status->open_time);
+  std::optional<TimeDelta> age;
+  if (status && !status->is_committed)
+    age = std::max(0us, context_.scheduler.GetWallTime() - status->open_time);
+  if (context_.lost_speech_reporter == nullptr || known_recording_ids_.empty()) return age;
+  if (const auto time = context_.lost_speech_reporter->FindUncommittedTime(known_recording_ids_.back()))
+    age = std::max(age.value_or(0us), context_.scheduler.GetNow() - *time);
+  return age;
 }
 
 void CallAudio::ApplySettings(const CallSettings& settings, const CallState& state) {

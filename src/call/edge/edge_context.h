@@ -25,8 +25,8 @@ struct EdgeContext {
   PlacementStrategy placement = PlacementStrategy::kTogether;
   CallHistory* history = nullptr;  // Without it, no timeline is kept.
   MixObserver mix_observer = nullptr;
-  // Without it, no speech is recorded.
-  std::function<std::unique_ptr<SpeechSink>()> create_speech_sink;
+  // Without it, no speech is recorded. See `Ledger::is_forwarded`.
+  std::function<std::unique_ptr<SpeechSink>(bool is_forwarded)> create_speech_sink;
   // For real codecs. Without it, a static screen gets no still picture.
   WorkerPool* codec_pool = nullptr;
   RemoteCells* remote_cells = nullptr;  // Null unless the cell is part of a deployment.

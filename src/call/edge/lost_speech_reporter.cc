@@ -15,15 +15,28 @@ constexpr BackoffPolicy kRetryPolicy = {.initial_delay = 100ms, .max_delay = 1s}
 
 }  // namespace
 
-void LostSpeechReporter::ReportLoss(Loss loss) {
-  spdlog::warn("event=remote_speech_lost recording_id={} duration_ms={}", loss.recording_id,
-               (loss.end_time - loss.start_time) / 1ms);
+std::optional<Timestamp> LostSpeechReporter::FindUncommittedTime(const std::string& recording_id) const {
+  const auto entry = uncommitted_losses_.lower_bound({recording_id, Timestamp::min()});
+  if (entry == uncommitted_losses_.end() || entry->first != recording_id) return std::nullopt;
+  return entry->second;
+}
+
+void LostSpeechReporter::AddTask(const Loss& loss, Task<Status> task) {
   if (tasks_.GetTaskCount() >= kMaxReportCount) return counters_.Increment("edge_remote_speech_unreported");
-  counters_.Increment("edge_remote_speech_losses");
-  tasks_.AddTask(SendReport(std::move(loss)));
+  const auto entry = uncommitted_losses_.emplace(loss.recording_id, loss.start_time);
+  tasks_.AddTask(std::move(task), [this, entry](const Status&) { uncommitted_losses_.erase(entry); });
+}
+
+Task<Status> LostSpeechReporter::ReportFailedDelivery(Task<bool> delivery, Loss loss, bool has_speech) {
+  const bool is_delivered = co_await delivery;
+  if (is_delivered || !has_speech) co_return kOk;
+  co_return co_await SendReport(loss);
 }
 
 Task<Status> LostSpeechReporter::SendReport(Loss loss) {
+  spdlog::warn("event=remote_speech_lost recording_id={} duration_ms={}", loss.recording_id,
+               (loss.end_time - loss.start_time) / 1ms);
+  counters_.Increment("edge_remote_speech_losses");
   Backoff backoff(kRetryPolicy);
   while (true) {
     const Timestamp now = scheduler_.GetNow();

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/io/backoff.h"
 #include "call/protocol/controller_link.h"
 #include "recording/model/recording_id.h"
 
@@ -14,19 +15,33 @@ constexpr TimeDelta kIdleBatchInterval = 500ms;
 constexpr TimeDelta kMaxPacketAge = kMaxAudioLateness - 1s;
 // A silent edge has stopped its media by then. The marker of the loss can still start at its last packet.
 constexpr TimeDelta kStreamTimeout = kRemoteLeaseDuration + kIdleBatchInterval;
-// A ledger that is not committed this long after its first packet waits for a fault to end.
-constexpr TimeDelta kCommitAllowance = 1500ms;
+constexpr BackoffPolicy kLastBatchRetryPolicy = {.initial_delay = 20ms, .max_delay = 1s};
 // The transit time of a batch follows a slow clock, or a longer route, at 1% of real time.
 constexpr int kMaxDriftDivisor = 100;
 // Outlasts each repetition of a packet.
 constexpr TimeDelta kClosedStreamLifetime = 30s;
+
+// Repeats `batch` until a committed ledger has its packets. Returns false if `receiver` fails or is silent.
+Task<bool> DeliverLastBatch(const EdgeContext& context, NodeIdentity receiver, SpeechBatch batch) {
+  Backoff backoff(kLastBatchRetryPolicy);
+  Timestamp deadline = context.scheduler.GetNow() + kStreamTimeout;
+  while (true) {
+    Channel<Result<SpeechLedgerState>> responses;
+    context.messenger.Call(receiver.id, batch, kControlChannelLifetime, responses.CreateCallback());
+    const Result<SpeechLedgerState> state = co_await responses.Receive();
+    if (state && *state != SpeechLedgerState::kUncommitted) co_return true;
+    if (state) deadline = context.scheduler.GetNow() + kStreamTimeout;
+    co_await SleepFor(context.scheduler, backoff.TakeDelay(context.scheduler));
+    if (context.scheduler.GetNow() >= deadline || context.membership.IsRevoked(receiver)) co_return false;
+  }
+}
 
 }  // namespace
 
 SpeechForwarder::SpeechForwarder(const EdgeContext& context, CallId call_id)
     : context_(context),
       call_id_(std::move(call_id)),
-      local_sink_(context.create_speech_sink()),
+      local_sink_(context.create_speech_sink(/*is_forwarded=*/false)),
       timer_(context.scheduler, [this] { HandleTick(); }) {}
 
 SpeechForwarder::~SpeechForwarder() { FinishStream(); }
@@ -95,11 +110,14 @@ void SpeechForwarder::MarkDroppedInterval(TimeDelta start_age, TimeDelta end_age
 }
 
 std::optional<TrackStatus> SpeechForwarder::GetTrackStatus() const {
-  return recording_id_ ? status_ : local_sink_->GetTrackStatus();
+  if (!recording_id_) return local_sink_->GetTrackStatus();
+  if (!loss_ && queue_.empty()) return std::nullopt;
+  const Timestamp time =
+      loss_ ? loss_->start_time : queue_.front().arrival_time - queue_.front().content.drop_duration;
+  return TrackStatus{*recording_id_, context_.scheduler.GetWallTime() - (context_.scheduler.GetNow() - time)};
 }
 
 void SpeechForwarder::ObserveTrackStatus(std::function<void()> callback) {
-  if (callback) on_status_changed_ = callback;
   local_sink_->ObserveTrackStatus(std::move(callback));
 }
 
@@ -116,16 +134,14 @@ void SpeechForwarder::DiscardOldPackets() {
 }
 
 void SpeechForwarder::DiscardFirstPacket() {
-  const auto [content, time, queue_time] = std::move(queue_.front());
+  const ForwardedPacket content = std::move(queue_.front().content);
+  const Timestamp time = queue_.front().arrival_time;
   const bool is_received = first_index_++ < received_end_index_;
   queue_.pop_front();
   if (!(content.is_dropped || IsAudible(*content.packet, content.is_selected)) || time < marked_end_time_)
     return;
   is_loss_received_ = is_received && (is_loss_received_ || !loss_);
-  if (!loss_) {
-    loss_ = {.start_time = time, .end_time = time};
-    loss_queue_time_ = queue_time;
-  }
+  if (!loss_) loss_ = {.start_time = time, .end_time = time};
   loss_->start_time = std::min(loss_->start_time, time - content.drop_duration);
   loss_->end_time = std::max(loss_->end_time, time);
 }
@@ -139,10 +155,6 @@ void SpeechForwarder::ReportLoss() {
 void SpeechForwarder::HandleTick() {
   const Timestamp now = context_.scheduler.GetNow();
   DiscardOldPackets();
-  if (!status_ && !queue_.empty()) {
-    status_ = {*recording_id_, context_.scheduler.GetWallTime() - (now - queue_.front().queue_time)};
-    on_status_changed_();
-  }
   const NodeIdentity controller = FindCallController(context_.membership, call_id_);
   if (!context_.membership.IsRemote(controller.id) || controller == kUnknownController) return;
   if (receiver_ != controller) {
@@ -196,36 +208,36 @@ void SpeechForwarder::HandleResponse(uint64_t end_index, Timestamp send_time,
   if (*state == SpeechLedgerState::kCommitted) {
     loss_.reset();
     marked_end_time_ = send_time + kStreamTimeout;
-    if (status_ && !std::exchange(status_->is_committed, true)) on_status_changed_();
   }
   // Without a ledger, the receiver has closed the one that has these packets.
   for (; first_index_ < end_index; ++first_index_) queue_.pop_front();
 }
 
 void SpeechForwarder::FinishStream() {
-  SpeechBatch batch = receiver_ ? CreateBatch() : SpeechBatch();
+  if (!recording_id_) return;
+  const bool has_receiver = receiver_ && !context_.membership.IsRevoked(*receiver_);
+  if (!is_loss_received_ || !has_receiver) ReportLoss();
+  const bool is_batch_needed = has_receiver || !queue_.empty();
+  const NodeIdentity receiver = has_receiver ? *receiver_ : FindCallController(context_.membership, call_id_);
+  // Any batch that is not acknowledged may be lost.
+  next_send_index_ = first_index_;
+  SpeechBatch batch = CreateBatch();
   batch.is_last = true;
-  const bool is_loss_certain = loss_ && !is_loss_received_;
+  // A stop can end the receiver's ledger before the stream's timeout marks these packets.
+  marked_end_time_ = {};
   while (!queue_.empty()) DiscardFirstPacket();
-  if (!receiver_ || is_loss_certain) ReportLoss();
-  if (receiver_) {
-    if (loss_) loss_ = {home_cell_, *recording_id_, loss_->start_time, loss_->end_time};
-    LostSpeechReporter& reporter = *context_.lost_speech_reporter;
-    const bool is_commit_timed_out =
-        loss_ && loss_queue_time_ < context_.scheduler.GetNow() - kCommitAllowance;
-    context_.messenger.Call(
-        receiver_->id, batch, kControlChannelLifetime,
-        reporter.GetGuard().Bind([&reporter, loss = std::exchange(loss_, std::nullopt),
-                                  is_commit_timed_out](const Result<SpeechLedgerState>& state) {
-          if (loss && (!state || (*state == SpeechLedgerState::kUncommitted && is_commit_timed_out)))
-            reporter.ReportLoss(*loss);
-        }));
+  if (is_batch_needed && receiver != kUnknownController) {
+    const Timestamp now = context_.scheduler.GetNow();
+    context_.lost_speech_reporter->AwaitDelivery(
+        DeliverLastBatch(context_, receiver, std::move(batch)),
+        {home_cell_, *recording_id_, loss_ ? loss_->start_time : now, loss_ ? loss_->end_time : now},
+        loss_.has_value());
+    loss_.reset();
   }
+  ReportLoss();
   guard_.CancelCallbacks();
   timer_.Stop();
   receiver_.reset();
-  status_.reset();
-  marked_end_time_ = {};
   first_index_ = next_send_index_ = received_end_index_ = pending_batch_count_ = 0;
 }
 
@@ -255,10 +267,16 @@ Result<SpeechLedgerState> RemoteSpeechReceiver::HandleBatch(const SpeechBatch& b
     const ForwardedPacket& packet = batch.packets[stream.next_index - batch.first_index];
     WritePacket(stream, batch, packet, packet.queue_delay + transport_delay);
   }
-  if (!stream.sink) return SpeechLedgerState::kNone;
+  if (!stream.sink) {
+    // The ledger of a closed stream may be among them.
+    return context_.has_uncommitted_ledger(batch.recording_id) ? SpeechLedgerState::kUncommitted
+                                                               : SpeechLedgerState::kNone;
+  }
   const std::optional<TrackStatus> status = stream.sink->GetTrackStatus();
   if (batch.is_last) stream.sink.reset();
-  return status && status->is_committed ? SpeechLedgerState::kCommitted : SpeechLedgerState::kUncommitted;
+  // A sink that has had only packets from before the start has no ledger.
+  if (!status) return SpeechLedgerState::kNone;
+  return status->is_committed ? SpeechLedgerState::kCommitted : SpeechLedgerState::kUncommitted;
 }
 
 TimeDelta RemoteSpeechReceiver::MeasureTransportDelay(Stream& stream, const SpeechBatch& batch) const {
@@ -276,7 +294,7 @@ void RemoteSpeechReceiver::WritePacket(Stream& stream, const SpeechBatch& batch,
                                        const ForwardedPacket& packet, TimeDelta age) {
   const TimeDelta recording_age = context_.scheduler.GetWallTime() - GetCreationTime(batch.recording_id);
   if (!stream.sink) {
-    stream.sink = context_.create_speech_sink();
+    stream.sink = context_.create_speech_sink(/*is_forwarded=*/true);
     stream.sink->SetRecording(batch.recording_id);
   }
   if (packet.is_dropped ||

@@ -62,6 +62,7 @@ class SpeechForwarder : public SpeechSink {
                    TimeDelta queue_delay) override;
   void MarkDroppedPacket(const Frame& packet) override;
   void MarkDroppedInterval(TimeDelta start_age, TimeDelta end_age) override;
+  // For a remote home, it describes the packets that are not acknowledged, and changes without a callback.
   std::optional<TrackStatus> GetTrackStatus() const override;
   void ObserveTrackStatus(std::function<void()> callback) override;
 
@@ -92,8 +93,6 @@ class SpeechForwarder : public SpeechSink {
   HeldSpeech held_speech_;                   // Until then.
   std::optional<std::string> recording_id_;  // Set only if the home is another cell.
   uint64_t stream_id_ = 0;
-  std::optional<TrackStatus> status_;  // Of the stream, from its first batch on.
-  std::function<void()> on_status_changed_ = [] {};
   std::optional<NodeIdentity> receiver_;
   // Not acknowledged yet. The first has `first_index_`.
   std::deque<QueuedPacket> queue_;
@@ -104,7 +103,6 @@ class SpeechForwarder : public SpeechSink {
   Timestamp marked_end_time_;
   CellId home_cell_{};
   std::optional<LostSpeechReporter::Loss> loss_;
-  Timestamp loss_queue_time_;  // Of its first packet.
   // `receiver_` has all packets of `loss_`, and saves them if its ledger is committed.
   bool is_loss_received_ = false;
   size_t pending_batch_count_ = 0;
@@ -116,7 +114,7 @@ class SpeechForwarder : public SpeechSink {
 // Writes the batches of remote edges to track ledgers, one for each stream.
 class RemoteSpeechReceiver {
  public:
-  // `context` must outlive this object, and have `create_speech_sink`.
+  // `context` must outlive this object, and have `create_speech_sink` and `has_uncommitted_ledger`.
   explicit RemoteSpeechReceiver(const EdgeContext& context);
 
  private:

@@ -1,5 +1,7 @@
 #include "call/edge/speech_finisher.h"
 
+#include "call/edge/lost_speech_reporter.h"
+
 // See base/io/task.h for why no temporary is part of a co_await expression.
 namespace ronde {
 namespace {
@@ -26,7 +28,7 @@ Task<Result<SpeechOutcome>> SpeechFinisher::FinishSpeech(FinishSpeechRequest req
   const Result<CallId> call_id = ParseCallId(request.recording_id);
   if (!call_id) co_return call_id.GetError();
   const auto call = calls_.find(*call_id);
-  if (call != calls_.end() &&
+  if (!request.is_for_writer && call != calls_.end() &&
       !call->second.GetAudio().FinishRecording(request.recording_id, request.start_age))
     co_return SpeechOutcome::kLost;
   const Timestamp deadline = context_.scheduler.GetNow() + FinishSpeechRequest::kMaxResponseDelay;
@@ -38,7 +40,9 @@ Task<Result<SpeechOutcome>> SpeechFinisher::FinishSpeech(FinishSpeechRequest req
 }
 
 bool SpeechFinisher::HasUncommittedSpeech(const RecordingId& recording_id) const {
-  return context_.has_uncommitted_ledger && context_.has_uncommitted_ledger(recording_id);
+  return (context_.has_uncommitted_ledger && context_.has_uncommitted_ledger(recording_id)) ||
+         (context_.lost_speech_reporter != nullptr &&
+          context_.lost_speech_reporter->FindUncommittedTime(recording_id));
 }
 
 }  // namespace ronde

@@ -47,6 +47,7 @@ bool RecordingEdit::ApplyTo(RecordingRecord& record) const {
     case Type::kStop:
       record.SetStopTime(time, stop_reason);
       record.pending_edges = speech_edges;
+      if (composite && !record.HasCompositeLedger(composite->epoch)) record.pending_writer = composite;
       break;
   }
   return true;

@@ -25,9 +25,10 @@ struct RecordingEdit {
   WallTime end_time;  // Of kMarkMissingEncoder.
   std::optional<SaveFault> fault;
   StopReason stop_reason = StopReason::kRequested;
-  std::optional<RecordingId> continued_id;  // Of kCreate.
-  LostSpeech lost_speech;                   // Of kMarkLostSpeech.
-  SpeechEdges speech_edges;                 // Of kStop.
+  std::optional<RecordingId> continued_id;   // Of kCreate.
+  LostSpeech lost_speech;                    // Of kMarkLostSpeech.
+  SpeechEdges speech_edges;                  // Of kStop.
+  std::optional<CompositeWriter> composite;  // Likewise.
 
   // Returns false if `record` certainly needs no write.
   bool ApplyTo(RecordingRecord& record) const;

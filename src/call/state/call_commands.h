@@ -202,7 +202,8 @@ struct UpdateSpeechEdges {
   RecordingId recording_id;
   SpeechEdges listed_edges;  // The time of one that is listed already can only advance.
   std::vector<NodeIdentity> confirmed_edges;
-  std::vector<LostSpeech> failed_edges;  // Each is replaced by a marker.
+  std::vector<LostSpeech> failed_edges;      // Each is replaced by a marker.
+  std::optional<CompositeWriter> composite;  // Set before a stop.
 
   bool HasRemovals() const { return !confirmed_edges.empty() || !failed_edges.empty(); }
 };

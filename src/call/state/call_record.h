@@ -163,6 +163,8 @@ struct RecordingIntent {
   std::vector<RecordingId> earlier_ids;
   // See `SpeechCoverage`.
   SpeechEdges speech_edges;
+  // The command before a stop sets it, for `RecordingRecord::pending_writer`.
+  std::optional<CompositeWriter> composite;
 
   // Its lost participants can resume without a commit.
   bool AwaitsResume() const { return absence && absence->reason == StopReason::kParticipantsLost; }
@@ -181,7 +183,7 @@ struct RecordingIntent {
   bool operator==(const RecordingIntent&) const = default;
   RONDE_SERIALIZE(id, request_time, sequence, binding_sequence, entry_count, has_media, last_leave, absence,
                   exclusion, fault, refusal_time, confirmation_time, unconfirmed_end_time, earlier_ids,
-                  speech_edges)
+                  speech_edges, composite)
 };
 
 struct CommandResult {

@@ -107,6 +107,7 @@ void StopActiveRecording(Transition& transition, StopReason reason, WallTime tim
   if (reason != StopReason::kCatalogRestored) {
     RecordingEdit& stop = transition.EditRecording(EditType::kStop, time);
     stop.stop_reason = reason;
+    stop.composite = transition.head.recording->composite;
     if (transition.head.recording->IsBound()) stop.speech_edges = transition.head.recording->speech_edges;
   }
   AddRecordingEvent(transition, CallEventType::kRecordingStopped).stop_reason = reason;

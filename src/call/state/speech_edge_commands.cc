@@ -13,6 +13,7 @@ void MarkLostSpeech(Transition& transition, const LostSpeech& speech) {
 Status Apply(Transition& transition, const UpdateSpeechEdges& command) {
   std::optional<RecordingIntent>& recording = transition.head.recording;
   if (!recording || recording->id != command.recording_id) return kOk;
+  recording->composite = command.composite;
   for (const auto& [node, covered_time] : command.listed_edges) {
     WallTime& time = recording->speech_edges.try_emplace(node, covered_time).first->second;
     time = std::max(time, covered_time);

@@ -12,6 +12,8 @@ constexpr BackoffPolicy kRetryPolicy = {.initial_delay = 100ms, .max_delay = 500
 constexpr TimeDelta kCompletionPollInterval = 1s;
 // Each conflict means that another node's transaction succeeded.
 constexpr int kMaxConflictCount = 16;
+// The metadata store logs each failed attempt with its whole record. The first one is repeated at once.
+constexpr BackoffPolicy kConflictPolicy = {.initial_delay = 4ms, .max_delay = 100ms};
 // About 8 MB. Repair and scrub visit recordings in the order of their keys.
 constexpr size_t kMaxCachedPageCount = 16;
 
@@ -116,7 +118,9 @@ Task<Result<RecordingCatalog::PagePointer>> RecordingCatalog::LoadPage(PageRefer
 Task<Result<StoredRecording>> RecordingCatalog::UpdateRecording(RecordingId recording_id, Mutation mutation,
                                                                 bool* has_unanswered_write) {
   bool has_sent_write = false;
+  Backoff backoff(kConflictPolicy);
   for (int conflict_count = 0; conflict_count < kMaxConflictCount; ++conflict_count) {
+    if (conflict_count > 1) co_await SleepFor(scheduler_, backoff.TakeDelay(scheduler_));
     Result<StoredRecording> stored = co_await ReadRecording(recording_id);
     if (!stored) co_return stored;
     RecordingRecord record = stored->record;

@@ -26,8 +26,10 @@ struct FinishSpeechRequest {
   RecordingId recording_id;
   // Since the recording's start. The clocks of two cells may differ.
   TimeDelta start_age{};
+  // The addressee is the `RecordingRecord::pending_writer`, and only confirms that its ledgers are committed.
+  bool is_for_writer = false;
 
-  RONDE_SERIALIZE(edge_node, recording_id, start_age)
+  RONDE_SERIALIZE(edge_node, recording_id, start_age, is_for_writer)
 };
 
 }  // namespace ronde

@@ -131,8 +131,13 @@ std::optional<uint32_t> RecordingRecord::FindLedgerNumber(uint64_t segment_index
 
 RecordingState RecordingRecord::GetState() const {
   if (!stop_time) return RecordingState::kRecording;
-  return pending_edges.empty() && std::ranges::all_of(ledgers, &Ledger::IsClosed) ? RecordingState::kStopped
-                                                                                  : RecordingState::kStopping;
+  return !HasPendingNodes() && std::ranges::all_of(ledgers, &Ledger::IsClosed) ? RecordingState::kStopped
+                                                                               : RecordingState::kStopping;
+}
+
+bool RecordingRecord::HasCompositeLedger(Epoch epoch) const {
+  return std::ranges::any_of(
+      ledgers, [epoch](const Ledger& ledger) { return !ledger.IsTrack() && ledger.epoch >= epoch; });
 }
 
 void RecordingRecord::UpdateStorageNodes() {
@@ -166,6 +171,7 @@ void RecordingRecord::MarkDeleted(WallTime time) {
   deletion_time = time;
   ledgers.clear();
   pending_edges.clear();
+  pending_writer.reset();
   if (!upload) return;
   upload->bucket_urls = upload->ListBucketUrls();
   upload->copy.reset();
@@ -205,7 +211,9 @@ bool RecordingRecord::MarkLostSpeech(const LostSpeech& speech) {
   // The two times are in the wrong order after a backward step of the clock.
   WallTime open_time = std::min(speech.start_time, speech.end_time);
   for (const Ledger& ledger : ledgers) {
-    if (!ledger.IsTrack() || ledger.writer != speech.edge_node.value_or(NodeIdentity())) continue;
+    if (!ledger.IsTrack() || ledger.is_forwarded ||
+        ledger.writer != speech.edge_node.value_or(NodeIdentity()))
+      continue;
     // An edge opens a ledger at its first packet. A marker shows nothing about the time before it.
     if ((speech.is_edge_alive || ledger.writer_sequence == 0) && ledger.open_time > open_time) continue;
     // The ledger's recovery marks the loss.

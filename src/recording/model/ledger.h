@@ -78,6 +78,8 @@ struct Ledger {
   std::vector<std::pair<CaptureTime, std::optional<CaptureTime>>> undecodable_intervals;
   // False before release 0.3.0, whose composite segments hold the call's audio mix.
   bool has_separate_audio = false;
+  // A track ledger with the speech of edges in other cells, and not of the writer's own participants.
+  bool is_forwarded = false;
   Bytes unknown_fields;
 
   bool IsTrack() const { return epoch == kTrackEpoch; }
@@ -113,7 +115,7 @@ struct Ledger {
 
   RONDE_SERIALIZE(epoch, state, writer, writer_sequence, open_time, end_time, fragments, write_set,
                   has_dropped_frames, recovery_start_time, fenced_nodes, has_end_answer, refusal_time,
-                  last_activity_time, undecodable_intervals, has_separate_audio)
+                  last_activity_time, undecodable_intervals, has_separate_audio, is_forwarded)
 };
 
 // The call of an active recording is empty. The recording stops at `deadline`, unless its meeting continues.
@@ -159,6 +161,15 @@ struct LostSpeech {
 // marker.
 using SpeechEdges = std::map<NodeIdentity, WallTime>;
 
+// The encoder of a recording's composite.
+struct CompositeWriter {
+  NodeIdentity node;
+  Epoch epoch{};
+
+  bool operator==(const CompositeWriter&) const = default;
+  RONDE_SERIALIZE(node, epoch)
+};
+
 // The value of a recording's metadata key.
 struct RecordingRecord {
   WallTime start_time;
@@ -195,6 +206,8 @@ struct RecordingRecord {
   std::optional<RecordingId> continued_id;
   // The stop moves them here from the call's state. The recording is not stopped until none is left.
   SpeechEdges pending_edges;
+  // Likewise for a writer that had no ledger at the stop.
+  std::optional<CompositeWriter> pending_writer;
   // How often a cancelled join has cleared `meeting_time` and `video_start_time`.
   uint32_t unbind_count = 0;
   Bytes unknown_fields;
@@ -213,10 +226,12 @@ struct RecordingRecord {
   uint64_t GetFirstSegmentIndex(uint32_t number) const;
   std::optional<uint32_t> FindLedgerNumber(uint64_t segment_index) const;
   RecordingState GetState() const;
-  // A pending edge finishes its own ledger, and one of another cell may still be sending speech.
+  bool HasPendingNodes() const { return !pending_edges.empty() || pending_writer; }
+  // Whether a composite ledger has `epoch` or a later one.
+  bool HasCompositeLedger(Epoch epoch) const;
+  // A pending edge of another cell may still be sending speech.
   bool MayFinishLedger(const Ledger& ledger) const {
-    return stop_time && (!ledger.IsTrack() || pending_edges.empty() ||
-                         (pending_edges.size() == 1 && pending_edges.contains(ledger.writer)));
+    return stop_time && (!ledger.is_forwarded || pending_edges.empty());
   }
   void UpdateStorageNodes();
   uint64_t CountSealedSegments() const;
@@ -242,7 +257,7 @@ struct RecordingRecord {
   RONDE_SERIALIZE(start_time, stop_time, deletion_time, ledgers, storage_nodes, video_start_time, stop_reason,
                   cluster_generation, pending_start_time, meeting_time, pending_stop, save_fault, trim_count,
                   lost_segment_count, has_failed_repair, upload, meeting_change_count, request_time,
-                  continued_id, pending_edges, unbind_count)
+                  continued_id, pending_edges, unbind_count, pending_writer)
 };
 
 // Returns the sorted IDs of `replicas`.

@@ -110,12 +110,14 @@ bool MergeStop(const RecordingRecord& copy, RecordingRecord& record) {
     record.stop_time.reset();
   if (record.SetStopTime(*copy.stop_time, copy.stop_reason)) {
     record.pending_edges = copy.pending_edges;
+    record.pending_writer = copy.pending_writer;
     return true;
   }
-  // After the stop, edges are only removed.
-  return copy.stop_reason == record.stop_reason &&
-         std::erase_if(record.pending_edges,
-                       [&](const auto& entry) { return !copy.pending_edges.contains(entry.first); }) > 0;
+  if (copy.stop_reason != record.stop_reason) return false;
+  // After the stop, pending nodes are only removed.
+  const size_t removed_count = std::erase_if(
+      record.pending_edges, [&](const auto& entry) { return !copy.pending_edges.contains(entry.first); });
+  return (!copy.pending_writer && std::exchange(record.pending_writer, std::nullopt)) || removed_count > 0;
 }
 
 }  // namespace

@@ -105,9 +105,10 @@ struct WriterStatus {
   RecordingId recording_id;
   Epoch epoch{};
   std::optional<SaveFault> fault;
-  std::string detail;  // The last error, if there is a fault.
+  std::string detail;     // The last error, if there is a fault.
+  bool is_track = false;  // The writer of a track ledger reports only a fault, and has no `epoch`.
 
-  RONDE_SERIALIZE(recording_id, epoch, fault, detail)
+  RONDE_SERIALIZE(recording_id, epoch, fault, detail, is_track)
 };
 inline constexpr TimeDelta kWriterStatusInterval = 2s;
 

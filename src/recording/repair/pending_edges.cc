@@ -21,6 +21,17 @@ Task<SpeechOutcome> QueryEdge(RecordingContext& context, FinishSpeechRequest req
   co_return has_timed_out || membership.IsRevoked(node) ? SpeechOutcome::kLost : SpeechOutcome::kUncommitted;
 }
 
+// A recovered ledger without segments marks the video of a failed writer.
+void RemovePendingWriter(bool has_failed, RecordingRecord& record) {
+  const CompositeWriter writer = *std::exchange(record.pending_writer, std::nullopt);
+  if (!has_failed || record.HasCompositeLedger(writer.epoch)) return;
+  record.ledgers.push_back({.epoch = writer.epoch,
+                            .state = LedgerState::kRecovered,
+                            .writer = writer.node,
+                            .open_time = record.video_start_time.value_or(record.start_time),
+                            .has_separate_audio = true});
+}
+
 }  // namespace
 
 Task<Result<StoredRecording>> ConfirmPendingEdges(RecordingContext& context, StoredRecording recording) {
@@ -30,17 +41,27 @@ Task<Result<StoredRecording>> ConfirmPendingEdges(RecordingContext& context, Sto
     const FinishSpeechRequest request{node, recording.id, now - recording.record.start_time};
     calls.emplace_back(node, QueryEdge(context, request, now - recording.record.stop_time.value_or(now)));
   }
+  SpeechOutcome writer_outcome = SpeechOutcome::kUncommitted;
+  if (const std::optional<CompositeWriter> writer = recording.record.pending_writer) {
+    const FinishSpeechRequest request{
+        .edge_node = writer->node, .recording_id = recording.id, .is_for_writer = true};
+    writer_outcome = co_await QueryEdge(context, request, 0s);
+  }
   std::map<NodeIdentity, SpeechOutcome> outcomes;
   for (auto& call : calls) {
     const Task<SpeechOutcome>& response = call.second;
     const SpeechOutcome outcome = co_await response;
     if (outcome != SpeechOutcome::kUncommitted) outcomes[call.first] = outcome;
   }
-  if (outcomes.empty()) co_return recording;
+  if (outcomes.empty() && writer_outcome == SpeechOutcome::kUncommitted) co_return recording;
 
   const RecordingCatalog::Mutation remove_edges =
       [&](RecordingRecord& record) -> Result<RecordingCatalog::Change> {
     RecordingCatalog::Change change = RecordingCatalog::Change::kNone;
+    if (record.pending_writer && writer_outcome != SpeechOutcome::kUncommitted) {
+      RemovePendingWriter(/*has_failed=*/writer_outcome == SpeechOutcome::kLost, record);
+      change = RecordingCatalog::Change::kWrite;
+    }
     for (const auto& [node, outcome] : outcomes) {
       const auto entry = record.pending_edges.extract(node);
       if (!entry) continue;

@@ -4,8 +4,8 @@
 
 namespace ronde {
 
-// Asks each of the `pending_edges` of `recording` once. One transaction then removes those that have
-// confirmed their speech, and replaces those that have failed by markers. Returns the record after that.
+// Asks the `pending_writer` and each of the `pending_edges` of `recording` once. One transaction then removes
+// those that have confirmed, and replaces those that have failed by markers. Returns the record after that.
 Task<Result<StoredRecording>> ConfirmPendingEdges(RecordingContext& context, StoredRecording recording);
 
 }  // namespace ronde

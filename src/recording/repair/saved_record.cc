@@ -63,7 +63,7 @@ Task<Result<RecordingRecord>> ReadSavedRecord(RecordingContext& context, Recordi
 }
 
 Task<Result<RecordingRecord>> ExtendToSavedSegments(RecordingContext& context, StoredRecording recording) {
-  if (!recording.record.pending_edges.empty()) {
+  if (recording.record.HasPendingNodes()) {
     Result<StoredRecording> confirmed = co_await ConfirmPendingEdges(context, recording);
     // The ledgers are readable while the metadata store refuses writes.
     if (confirmed) recording = std::move(*confirmed);

@@ -4,6 +4,7 @@
 
 #include "recording/model/messages.h"
 #include "recording/model/timeline.h"
+#include "recording/repair/pending_edges.h"
 #include "recording/repair/record_copies.h"
 #include "recording/repair/saved_record.h"
 
@@ -49,14 +50,29 @@ Task<Result<RecordingSummary>> WaitForStop(RecordingContext& context, RecordingI
     std::ignore = co_await WaitForWriters(context, record,
                                           std::min(kWriterTimeout, deadline - context.scheduler.GetNow()));
     Result<RecordingRecord> saved_record = co_await ReadSavedRecord(context, recording_id);
-    const bool had_pending_edges = !record.pending_edges.empty();
+    const bool had_pending_nodes = record.HasPendingNodes();
     if (saved_record) record = std::move(*saved_record);
-    // The track ledgers can be finished now.
-    if (had_pending_edges && record.pending_edges.empty()) continue;
+    // Their ledgers can be finished now.
+    if (had_pending_nodes && !record.HasPendingNodes()) continue;
     if (record.GetState() != RecordingState::kStopped)
       co_await SleepFor(context.scheduler, backoff.TakeDelay(context.scheduler));
   }
   co_return CreateSummary(recording_id, record, context.membership.GetLiveNodes());
+}
+
+Task<Status> ConfirmStop(RecordingContext& context, RecordingId recording_id) {
+  Result<StoredRecording> stored = co_await context.catalog.ReadRecording(recording_id);
+  if (stored) stored = co_await ConfirmPendingEdges(context, *stored);
+  if (!stored) co_return stored.GetError();
+  if (stored->record.HasPendingNodes())
+    co_return Error{ErrorCode::kUnavailable, fmt::format("recording_id={} has a pending node", recording_id)};
+  // An idle track ledger has no edge that learns of the stop.
+  for (const Ledger& ledger : stored->record.ledgers) {
+    if (!ledger.IsTrack() || ledger.state != LedgerState::kOpen || !stored->record.stop_time) continue;
+    context.messenger.Call(ledger.writer.id, QueryWriterRequest{ledger.writer, ledger.writer_sequence, true},
+                           kWriterTimeout, [](const auto&) {});
+  }
+  co_return kOk;
 }
 
 // The tombstone tells replicas that were down to delete their files. A missing key does not: it can also

@@ -7,6 +7,8 @@ namespace ronde {
 // RecordingService documents these.
 
 Task<Result<RecordingSummary>> WaitForStop(RecordingContext& context, RecordingId recording_id);
+// See `RecordingService::ConfirmStop`.
+Task<Status> ConfirmStop(RecordingContext& context, RecordingId recording_id);
 Task<Status> DeleteRecording(RecordingContext& context, RecordingId recording_id);
 
 }  // namespace ronde

@@ -6,7 +6,6 @@
 #include "recording/reader/speech_reader.h"
 #include "recording/repair/catalog_rebuild.h"
 #include "recording/repair/evacuation.h"
-#include "recording/repair/pending_edges.h"
 #include "recording/repair/repair_scheduler.h"
 #include "recording/repair/replica_client.h"
 #include "recording/repair/zone_rebalancer.h"
@@ -189,20 +188,16 @@ std::unique_ptr<RecordingSink> RecordingService::CreateWriter(const RecordingId&
   return components_->writer_host.CreateWriter(recording_id, epoch, std::move(request_keyframe));
 }
 
-std::unique_ptr<SpeechSink> RecordingService::CreateSpeechSink() {
-  return components_->writer_host.CreateSpeechSink();
+std::unique_ptr<SpeechSink> RecordingService::CreateSpeechSink(bool is_forwarded) {
+  return components_->writer_host.CreateSpeechSink(is_forwarded);
 }
 
 bool RecordingService::HasUncommittedLedger(const RecordingId& recording_id) const {
   return components_->writer_host.HasUncommittedLedger(recording_id);
 }
 
-Task<Status> RecordingService::ConfirmPendingEdges(RecordingId recording_id) {
-  Result<StoredRecording> stored = co_await GetCatalog().ReadRecording(recording_id);
-  if (stored) stored = co_await ronde::ConfirmPendingEdges(components_->context, *stored);
-  if (!stored) co_return stored.GetError();
-  if (stored->record.pending_edges.empty()) co_return kOk;
-  co_return Error{ErrorCode::kUnavailable, "an edge has not confirmed its speech"};
+Task<Status> RecordingService::ConfirmStop(RecordingId recording_id) {
+  return ronde::ConfirmStop(components_->context, std::move(recording_id));
 }
 
 size_t RecordingService::GetWriterCount() const { return components_->writer_host.GetWriterCount(); }

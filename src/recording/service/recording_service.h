@@ -91,16 +91,17 @@ class RecordingService {
   };
   // Returns the latest time at which the recording is known to have had participants.
   Task<Result<LastActivity>> FindLastActivityTime(RecordingId recording_id);
-  // Fails with kUnavailable while a stopped recording still has `RecordingRecord::pending_edges`.
-  Task<Status> ConfirmPendingEdges(RecordingId recording_id);
+  // Has the pending nodes of a stopped recording confirm it, and then ends its track ledgers. Fails with
+  // kUnavailable while one is left.
+  Task<Status> ConfirmStop(RecordingId recording_id);
 
   // Starts a ledger under the composite's `epoch`, and recovers the ledgers of earlier writers in the
   // background. `request_keyframe` is called only from inside `RecordingSink::WriteFrame`. The sink may
   // outlive the service, and then discards its input.
   std::unique_ptr<RecordingSink> CreateWriter(const RecordingId& recording_id, Epoch epoch,
                                               std::function<void()> request_keyframe);
-  // For an edge of one call. The sink must not outlive the service.
-  std::unique_ptr<SpeechSink> CreateSpeechSink();
+  // For an edge of one call. The sink must not outlive the service. See `Ledger::is_forwarded`.
+  std::unique_ptr<SpeechSink> CreateSpeechSink(bool is_forwarded = false);
   // Whether a writer of this node has yet to commit its ledger in `recording_id`.
   bool HasUncommittedLedger(const RecordingId& recording_id) const;
   // Returns the number of writers that are open or still flushing. A draining node waits for zero.

@@ -106,7 +106,7 @@ Task<Status> SweepRange(RecordingContext& context, UploadScheduler* uploads, Cat
     }
     // No replica knows of a ledger whose writer failed before its first segment, or of a pending edge.
     if (stored.record.GetState() == RecordingState::kStopping &&
-        (now - *stored.record.stop_time >= kMaxStopDuration || !stored.record.pending_edges.empty()))
+        (now - *stored.record.stop_time >= kMaxStopDuration || stored.record.HasPendingNodes()))
       context.messenger.Send(context.GetSelfId(), CheckRecordingMessage{stored.id});
     const std::optional<WallTime>& deletion_time = stored.record.deletion_time;
     if (deletion_time && stored.record.upload) uploaded_tombstones.push_back(stored);

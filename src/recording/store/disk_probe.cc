@@ -55,7 +55,11 @@ Task<Status> CheckDiskCapacity(RecordingContext& context, RecordingId recording_
   for (const NodeRecord* node : RankNodesByHash(context.membership.GetLiveNodes(), recording_id)) {
     if (candidates.size() < kMaxProbedNodeCount) candidates.push_back(node->identity.id);
   }
-  if (candidates.size() < kReplicaCount) co_return kOk;
+  if (candidates.size() < kReplicaCount) {
+    co_return Error{ErrorCode::kResourceExhausted,
+                    fmt::format("fewer than {} nodes can store segments: live_node_count={}", kReplicaCount,
+                                candidates.size())};
+  }
   Channel<Status> responses;
   size_t request_count = 0;
   const auto send_request = [&] {

@@ -60,10 +60,15 @@ RecordingWriter::RecordingWriter(RecordingContext& context, Config config)
 Task<Status> RecordingWriter::WriteLedger() {
   Result<StoredRecording> stored = co_await OpenLedger();
   is_open_ = true;
+  if (stored) {
+    closed_ledger_count_ = std::ranges::count_if(stored->record.ledgers, [this](const Ledger& ledger) {
+      return ledger.IsTrack() && ledger.IsClosed() && ledger.writer == context_.membership.GetSelf().identity;
+    });
+  }
   if (config_.on_opened) config_.on_opened();
   if (stored) tail_sender_.AddStorageNodes(stored->record.storage_nodes);
-  // Only memory holds the speech of an outage of the metadata store.
-  if (ledger_id_.IsTrack() && flush_deadline_) flush_deadline_ = context_.scheduler.GetNow() + kFlushTimeout;
+  // Only memory holds the media of an outage of the metadata store.
+  if (flush_deadline_) flush_deadline_ = context_.scheduler.GetNow() + kFlushTimeout;
   if (stored && !ledger_id_.IsTrack()) stored = co_await WaitForPredecessors(*stored);
   Status status = kOk;
   if (!stored) status = stored.GetError();
@@ -104,6 +109,7 @@ bool RecordingWriter::AddFrame(const FramePointer& frame) {
 
 bool RecordingWriter::AddTrackSegment(Segment segment) {
   track_end_time_ = std::max(track_end_time_, segment.info.end_time);
+  if (!assembler_.GetOldestSegment()) wait_start_time_ = context_.scheduler.GetNow();
   const bool is_queued = assembler_.AddSegment(std::move(segment));
   if (assembler_.HasDroppedFrames()) MarkDroppedFrames();
   WakeTask();
@@ -191,14 +197,20 @@ Task<Status> RecordingWriter::SendTailUntilClosed() {
 }
 
 std::optional<WriterStatus> RecordingWriter::UpdateStatus() {
-  if (is_suspended_ || ledger_id_.IsTrack()) return std::nullopt;
+  if (is_suspended_) return std::nullopt;
   TimeDelta delay{};
   if (const std::shared_ptr<const Segment> segment = assembler_.GetOldestSegment()) {
-    delay = assembler_.GetEndTime().value_or(segment->info.end_time) - segment->info.end_time +
-            (context_.scheduler.GetNow() - last_frame_time_);
+    delay = ledger_id_.IsTrack()
+                ? context_.scheduler.GetNow() - wait_start_time_
+                : assembler_.GetEndTime().value_or(segment->info.end_time) - segment->info.end_time +
+                      (context_.scheduler.GetNow() - last_frame_time_);
   }
   is_behind_ = delay > (is_behind_ ? kMaxSaveDelay / 2 : kMaxSaveDelay);
   WriterStatus status{config_.recording_id, config_.epoch};
+  if (ledger_id_.IsTrack()) {
+    if (!is_behind_) return std::nullopt;
+    status = {.recording_id = config_.recording_id, .is_track = true};
+  }
   if (!is_behind_) {
     if (IsEncoderStalled(kMaxSaveDelay)) {
       status.fault = SaveFault::kNoWriter;
@@ -247,9 +259,8 @@ Result<Change> RecordingWriter::AppendLedger(RecordingRecord& record, WallTime o
       return Error{ErrorCode::kConflict, "the failed ledger has another successor"};
     if (record.GetState() == RecordingState::kStopped) return CreateStoppedError();
   } else if (record.stop_time) {
-    // An edge can have speech from before the stop, if it could not open its ledger earlier.
-    if (!ledger_id_.IsTrack() || record.deletion_time || open_time >= *record.stop_time)
-      return CreateStoppedError();
+    // A writer can have media from before the stop, if it could not open its ledger earlier.
+    if (record.deletion_time || open_time >= *record.stop_time) return CreateStoppedError();
     max_stop_delay_ = {};
     FinishLedger();
   }
@@ -260,7 +271,10 @@ Result<Change> RecordingWriter::AppendLedger(RecordingRecord& record, WallTime o
                             .writer_sequence = config_.sequence,
                             .open_time = open_time,
                             .write_set = write_set_,
-                            .has_separate_audio = true});
+                            .has_separate_audio = true,
+                            .is_forwarded = config_.is_forwarded});
+  if (record.pending_writer && record.HasCompositeLedger(record.pending_writer->epoch))
+    record.pending_writer.reset();
   return Change::kWrite;
 }
 
@@ -394,6 +408,7 @@ Task<Status> RecordingWriter::AppendSegment(std::shared_ptr<const Segment> segme
                                                    : "recording_segments_saved");
   acknowledging_nodes_.clear();
   assembler_.RemoveOldestSegment();
+  wait_start_time_ = context_.scheduler.GetNow();
   background_tasks_.AddTask(ConfirmSegments());
   co_return kOk;
 }

@@ -25,6 +25,7 @@ class RecordingWriter {
     std::optional<WallTime> open_time;
     // Runs once the ledger is committed, or the record has refused it. May be null.
     std::function<void()> on_opened;
+    bool is_forwarded = false;  // See `Ledger`.
   };
 
   RecordingWriter(RecordingContext& context, Config config);
@@ -54,7 +55,9 @@ class RecordingWriter {
   bool AdoptsTail(const LedgerId& ledger_id) const { return config_.failed_ledger == ledger_id; }
   // The saved segments that readers may be told of.
   uint32_t GetConfirmedCount() const { return confirmed_count_; }
-  // Returns nothing for a track ledger, and while the writer is suspended or finishing.
+  // The track ledgers that this incarnation had closed in the recording when this one was opened.
+  uint32_t GetClosedLedgerCount() const { return closed_ledger_count_; }
+  // Returns nothing while a composite's writer is suspended or finishing, or a track ledger has no fault.
   std::optional<WriterStatus> UpdateStatus();
   bool HasUnsavedSegment() const { return assembler_.GetOldestSegment() != nullptr; }
   bool IsFinished() const { return flush_deadline_ || is_closing_; }
@@ -96,6 +99,7 @@ class RecordingWriter {
   SegmentAssembler assembler_;
   TailSender tail_sender_;
   ReplicaSelector selector_;
+  uint32_t closed_ledger_count_ = 0;
   uint32_t saved_count_ = 0;
   uint32_t confirmed_count_ = 0;
   TimeDelta append_timeout_;
@@ -115,6 +119,8 @@ class RecordingWriter {
   std::set<NodeIdentity> acknowledging_nodes_;  // Of the oldest unsaved segment.
 
   Timestamp last_frame_time_;
+  // Of a track ledger: since when the oldest unsaved segment has been the next one to save.
+  Timestamp wait_start_time_;
   std::optional<Timestamp> last_activity_time_;
   bool is_open_ = false;
   bool is_suspended_ = false;

@@ -28,6 +28,16 @@ class TrackRecorder : public SpeechSink {
     on_status_changed_ = std::move(callback);
   }
 
+  // For the sink that continues the recording of another one.
+  HeldSpeech TakeHeldSpeech() { return std::exchange(held_speech_, {}); }
+  // A recording must be set.
+  void AddHeldSpeech(const HeldSpeech& speech);
+  // Returns null unless a ledger accepts packets.
+  std::shared_ptr<RecordingWriter> FindActiveWriter() const {
+    std::shared_ptr<RecordingWriter> writer = session_ ? session_->writer.lock() : nullptr;
+    return writer && !writer->IsFinished() ? writer : nullptr;
+  }
+
  private:
   // The packets for one recording.
   struct Session {
@@ -43,7 +53,6 @@ class TrackRecorder : public SpeechSink {
     std::set<std::string> identities;
   };
 
-  void AddHeldSpeech(const HeldSpeech& speech);
   TimeDelta GetRecordingAge() const;
   CaptureTime GetNow() const;
   // Opens a ledger at the first packet, which arrived `age` ago. Returns false once the writer has ended.

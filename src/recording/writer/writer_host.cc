@@ -1,7 +1,5 @@
 #include "recording/writer/writer_host.h"
 
-#include "recording/writer/track_recorder.h"
-
 namespace ronde {
 namespace {
 
@@ -91,11 +89,6 @@ WriterHost::WriterHost(RecordingContext& context, CheckScheduler schedule_check,
 std::unique_ptr<RecordingSink> WriterHost::CreateWriter(const RecordingId& recording_id, Epoch epoch,
                                                         std::function<void()> request_keyframe) {
   return std::make_unique<WriterSink>(StartWriter({recording_id, epoch}), std::move(request_keyframe));
-}
-
-std::unique_ptr<SpeechSink> WriterHost::CreateSpeechSink() {
-  return std::make_unique<TrackRecorder>(context_.scheduler, context_.counters,
-                                         std::bind_front(&WriterHost::StartWriter, this));
 }
 
 bool WriterHost::HasUncommittedLedger(const RecordingId& recording_id) const {

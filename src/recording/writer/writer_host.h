@@ -5,7 +5,7 @@
 
 #include "media/model/recording_sink.h"
 #include "recording/model/messages.h"
-#include "recording/writer/recording_writer.h"
+#include "recording/writer/track_recorder_pool.h"
 
 namespace ronde {
 
@@ -21,7 +21,9 @@ class WriterHost {
   std::unique_ptr<RecordingSink> CreateWriter(const RecordingId& recording_id, Epoch epoch,
                                               std::function<void()> request_keyframe);
   // The sink must not outlive this object.
-  std::unique_ptr<SpeechSink> CreateSpeechSink();
+  std::unique_ptr<SpeechSink> CreateSpeechSink(bool is_forwarded) {
+    return track_recorders_.CreateSink(is_forwarded);
+  }
   bool HasUncommittedLedger(const RecordingId& recording_id) const;
   size_t GetWriterCount() const { return writers_.size(); }
 
@@ -54,6 +56,8 @@ class WriterHost {
   Registration flush_handler_;
   Registration activity_handler_;
   TaskSet tasks_;
+  TrackRecorderPool track_recorders_{context_.scheduler, context_.membership, context_.counters,
+                                     std::bind_front(&WriterHost::StartWriter, this)};
 };
 
 }  // namespace ronde
