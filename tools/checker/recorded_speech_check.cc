@@ -2,6 +2,7 @@
 #include <set>
 
 #include "tools/checker/promise_checks.h"
+#include "tools/checker/speech_evidence.h"
 #include "tools/checker/thresholds.h"
 
 namespace ronde::tools {
@@ -33,14 +34,21 @@ class SpeechInspector {
 
   void InspectTracks() {
     for (const auto& [identity, packets] : recording_.speech->tracks) InspectTrack(identity, packets);
-    std::set<std::pair<ParticipantId, uint32_t>> heard_packets;
     for (const ClientIndex index : call_.call.client_indexes) {
       const ClientHistory& listener = call_.history.clients[index];
       for (const ReceivedSpeechRecord& packet : listener.received_speech)
-        heard_packets.emplace(listener.sources[packet.source_index].participant_id, packet.packet_number);
+        heard_packets_.emplace(listener.sources[packet.source_index].participant_id, packet.packet_number);
     }
-    for (const auto& [participant_id, packet_number] : heard_packets)
-      CheckHeardPacket(participant_id, packet_number);
+    CheckDeliveredPackets(*recording_.speech, "");
+    if (recording_.first_speech && recording_.continuation_ids.empty()) {
+      findings_.CheckFact(!recording_.first_speech->is_stopping, recording_.stop_request_time, [&] {
+        return fmt::format("call={} recording={} is stopping again after it was stopped", call_.call.call_id,
+                           recording_.recording_id);
+      });
+      if (!recording_.first_speech->is_stopping)
+        CheckDeliveredPackets(*recording_.first_speech, " at the first answer with the state stopped");
+    }
+    CheckGapCause();
   }
 
  private:
@@ -81,8 +89,6 @@ class SpeechInspector {
       if (sent->capture_time > std::exchange(previous_time, sent->capture_time) + kFreezeThreshold)
         turn_start_time = sent->capture_time;
       const TimeDelta offset = packet.time - sent->capture_time;
-      speech_offset_ = std::min(offset, speech_offset_.value_or(offset));
-      recorded_packets_.emplace(std::pair(packet.participant_id, packet.packet_number), offset);
 
       const auto video = video_offsets_.lower_bound(packet.time);
       if (video == video_offsets_.end() || video->first > packet.time + kResumeDeadline ||
@@ -98,50 +104,95 @@ class SpeechInspector {
   bool CanBeDelayed(RunTime turn_start_time, RunTime time) const {
     const RunTime start = turn_start_time - kLinkRecoveryAllowance - kAnswerDeadline;
     const RunTime end = time + kAnswerDeadline;
-    return call_.cluster.HasFault(start, end) ||
+    const auto can_delay_packets = [&](const NodeEventRecord& event) {
+      return std::ranges::any_of(
+          event.node_ids, [&](NodeId node_id) { return call_.cluster.CanDelayPackets(node_id, start, end); });
+    };
+    return std::ranges::any_of(call_.cluster.GetEvents(), can_delay_packets) ||
            std::ranges::any_of(call_.call.client_indexes, [&](ClientIndex index) {
              return !call_.FindClientEvents(index, start, end).empty() ||
                     call_.links.IsImpaired(index, LinkSide::kUplink, start, end);
            });
   }
 
-  // A speaker in another region is recorded later than those of the home, by its link's delay.
-  TimeDelta GetSpeechOffset(ParticipantId participant_id, uint32_t packet_number) const {
-    const auto next = recorded_packets_.lower_bound({participant_id, packet_number});
-    if (call_.plan.workload.cluster.regions.size() > 1 && next != recorded_packets_.begin() &&
-        std::prev(next)->first.first == participant_id)
-      return std::prev(next)->second;
+  // Each packet from the start's answer to the stop's request that a listener heard, or that an edge has
+  // certainly received.
+  void CheckDeliveredPackets(const TrackHistory& speech, std::string_view read_description) {
     // Without a recorded packet, only the start relates the two clocks.
-    return speech_offset_.value_or(recording_.speech->start - start_time_);
+    SavedSpeech saved(speech.start - start_time_);
+    saved.AddGaps(speech.gaps);
+    for (const auto& [identity, packets] : speech.tracks) {
+      for (const RecordedSpeechRecord& packet : packets) {
+        if (const SentSpeechRecord* sent = call_.FindSentSpeech(packet.participant_id, packet.packet_number))
+          saved.AddPacket(packet, sent->capture_time);
+      }
+    }
+    for (const ClientIndex index : call_.call.client_indexes) {
+      const ClientHistory& client = call_.history.clients[index];
+      for (const SentSpeechRecord& packet : client.sent_speech) {
+        const std::optional<ParticipantId> participant_id = FindDeliveringSession(index, packet);
+        if (!participant_id) continue;
+        const std::string_view problem =
+            saved.FindProblem(*participant_id, packet, call_.plan.workload.cluster.regions.size() > 1,
+                              [&] { return CanLoseSpeech(call_.cluster, client, packet.capture_time); });
+        CheckFact(problem.empty(), packet.capture_time, call_.plan.GetIdentity(index), packet.packet_number,
+                  [&] { return fmt::format("{}{}", problem, read_description); });
+      }
+    }
   }
 
-  void CheckHeardPacket(ParticipantId participant_id, uint32_t packet_number) {
-    const SentSpeechRecord* sent = call_.FindSentSpeech(participant_id, packet_number);
-    if (sent == nullptr || sent->capture_time < start_time_ + kStartupAllowance ||
-        sent->capture_time > recording_.stop_request_time - kInFlightAllowance)
-      return;
-    const TimeDelta time = sent->capture_time + GetSpeechOffset(participant_id, packet_number);
-    const auto marks_packet = [&](const ListedGapRecord& gap) { return gap.start <= time && time < gap.end; };
-    const bool is_marked = std::ranges::any_of(recording_.speech->gaps, marks_packet);
-    // A marker makes a loss explicit, not acceptable. An edge holds a late packet for up to 5.5 s.
-    const bool has_cause =
-        call_.cluster.HasFault(sent->capture_time - kResumeDeadline, sent->capture_time + 6s);
-    CheckFact(recorded_packets_.contains({participant_id, packet_number}) || (is_marked && has_cause),
-              sent->capture_time, call_.plan.GetIdentity(GetClientIndex(participant_id)), packet_number, [&] {
-                return is_marked ? "was heard, and is under a speech gap that no fault explains"
-                                 : "was heard, and is missing without a speech gap";
-              });
+  // Returns nothing unless the recording must have or mark `packet`.
+  std::optional<ParticipantId> FindDeliveringSession(ClientIndex index,
+                                                     const SentSpeechRecord& packet) const {
+    const RunTime time = packet.capture_time;
+    const ClientHistory& client = call_.history.clients[index];
+    const bool has_link_fault = call_.links.IsImpaired(
+        index, LinkSide::kUplink, time - kLinkRecoveryAllowance, time + kInFlightAllowance);
+    const RunTime arrival_time =
+        time + (has_link_fault || call_.cluster.HasFault(time - kResumeDeadline, time + kInFlightAllowance)
+                    ? kInFlightAllowance
+                    : GetMaxSpeechTransitTime(call_.cluster));
+    if (time < start_time_ || arrival_time > recording_.stop_request_time) return std::nullopt;
+    std::optional<ParticipantId> current_id;
+    for (const ConnectionRecord& connection : client.connections) {
+      if (heard_packets_.contains({connection.participant_id, packet.packet_number}))
+        return connection.participant_id;
+      if (connection.joined_time && *connection.joined_time <= time) current_id = connection.participant_id;
+    }
+    const bool is_moderated =
+        std::ranges::any_of(call_.history.moderations, [&](const ModerationRecord& moderation) {
+          const WorkloadEvent& event = call_.plan.events[moderation.event_index].definition;
+          return event.time <= arrival_time &&
+                 (moderation.client_index == index ||
+                  (event.action == EventAction::kEndCall &&
+                   std::ranges::count(call_.call.client_indexes, moderation.client_index) > 0));
+        });
+    return !has_link_fault && !is_moderated && IsSpeechDelivered(call_.cluster, client, time) ? current_id
+                                                                                              : std::nullopt;
+  }
+
+  // A gap without a cause makes a complete recording `incomplete`.
+  void CheckGapCause() {
+    const RunTime start = recording_.start_request_time - kAnswerDeadline;
+    const RunTime end = recording_.stopped_time.value_or(kNeverTime);
+    const bool has_client_fault = std::ranges::any_of(call_.call.client_indexes, [&](ClientIndex index) {
+      return call_.links.IsImpaired(index, LinkSide::kUplink, start, end);
+    });
+    findings_.CheckFact(
+        recording_.speech->gaps.empty() || has_client_fault || CanCauseSpeechGap(call_.cluster, start, end),
+        recording_.stop_request_time, [&] {
+          return fmt::format("call={} recording={} has a speech gap that no fault explains",
+                             call_.call.call_id, recording_.recording_id);
+        });
   }
 
   const CallRecord& call_;
   const RecordingHistory& recording_;
   PromiseFindings& findings_;
   RunTime start_time_ = call_.call.end_time;  // Of the recording, or of its meeting.
-  // From the run's clock to the recording's timeline: of each segment, by its start, and the least of the
-  // speech.
+  // From the run's clock to the recording's timeline: of each segment, by its start.
   std::map<TimeDelta, TimeDelta> video_offsets_;
-  std::optional<TimeDelta> speech_offset_;
-  std::map<std::pair<ParticipantId, uint32_t>, TimeDelta> recorded_packets_;  // With each one's offset.
+  std::set<std::pair<ParticipantId, uint32_t>> heard_packets_;
 };
 
 }  // namespace

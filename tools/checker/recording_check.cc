@@ -92,9 +92,17 @@ class RecordingInspector {
   // What another cell has recorded since `loss_time` is readable, and has no hole beyond the failover.
   void CheckContinuation(RunTime loss_time) {
     if (expected_start_) expected_start_ = std::max(*expected_start_, loss_time);
+    const ReadSegmentRecord* previous = nullptr;
     for (const ReadSegmentRecord& segment : recording_.segments) {
       if (IsIntact(segment)) CheckFrames(segment);
+      if (previous) CheckAdjacentSegments(*previous, segment);
+      previous = &segment;
+      // The verification of a lost cell's segments can fail after they were read.
+      CheckFact(
+          segment.copy_count.value_or(kRequiredCopyCount) >= GetExpectedCopyCount() || !IsIntact(segment),
+          &segment, [&] { return fmt::format("has only {} intact copies", *segment.copy_count); });
     }
+    CheckCoverage();
     CheckHoleCauses();
     CheckStop();
   }

@@ -1,6 +1,7 @@
 // The video that a script's clients received and that its recordings show, against its API requests.
 
 #include "tools/checker/call_log_checks.h"
+#include "tools/checker/speech_evidence.h"
 #include "tools/checker/thresholds.h"
 
 namespace ronde::tools {
@@ -130,7 +131,89 @@ class RecordingCheck {
     }
   }
 
+  // Each packet of its meeting that was delivered between the start's answer and the stop's request is saved,
+  // or under a gap that a fault explains. `parts` are the recording and its continuations.
+  void CheckSpeech(const std::vector<const TrackHistory*>& parts, std::string_view read_description) {
+    if (recording_.start_confirm_time == RunTime::max() || parts.empty()) return;
+    const bool is_stopped = std::ranges::none_of(parts, &TrackHistory::is_stopping);
+    Require(is_stopped, recording_.start_confirm_time, "is stopping again after it was stopped");
+    if (!is_stopped) return;
+    std::set<PacketKey> heard_packets;
+    for (const ScriptClientRecord& client : log_.script->clients) {
+      for (const ReceivedSpeechRecord& packet : client.history.received_speech)
+        heard_packets.emplace(client.history.sources[packet.source_index].participant_id,
+                              packet.packet_number);
+    }
+    const SavedSpeech saved = CreateSavedSpeech(parts);
+    for (const LoggedConnection& connection : log_.connections) {
+      if (!connection.admitted_time || !ContinuesOwnMeeting(connection)) continue;
+      const LoggedSession& session = *log_.FindSession(connection.participant_id);
+      for (const SentSpeechRecord& packet : connection.client->sent_speech) {
+        const RunTime time = packet.capture_time;
+        const RunTime end = time + kInFlightAllowance;
+        if (time < std::max(*connection.admitted_time, recording_.start_confirm_time) ||
+            time >= connection.end_time)
+          continue;
+        if (recording_.is_stop_requested.IsPossible(true, 0s, end) ||
+            log_.is_ended.IsPossible(true, recording_.start_send_time, end) ||
+            log_.OverlapsRestore(recording_.start_send_time, kNeverTime) ||
+            log_.CanBeExpelled(session, end) || log_.CanBeReplaced(session, end))
+          break;
+        if (!heard_packets.contains({session.participant_id, packet.packet_number}) &&
+            !IsSpeechDelivered(cluster_, *connection.client, time))
+          continue;
+        const std::string_view problem =
+            saved.FindProblem(session.participant_id, packet, cluster_.GetLayout().CountRegions() > 1,
+                              [&] { return CanLoseSpeech(cluster_, *connection.client, time); });
+        findings_.recording.CheckFact(problem.empty(), time, [&] {
+          return fmt::format("call={} recording={} track={} packet_number={}: {}{}", log_.call_id,
+                             record_.recording_id, session.identity, packet.packet_number, problem,
+                             read_description);
+        });
+      }
+    }
+  }
+
  private:
+  using PacketKey = std::pair<ParticipantId, uint32_t>;
+
+  SavedSpeech CreateSavedSpeech(const std::vector<const TrackHistory*>& parts) const {
+    std::map<PacketKey, RunTime> capture_times;
+    for (const LoggedConnection& connection : log_.connections) {
+      for (const SentSpeechRecord& packet : connection.client->sent_speech)
+        capture_times.try_emplace({connection.participant_id, packet.packet_number}, packet.capture_time);
+    }
+    SavedSpeech saved(parts.front()->wall_time_offset);
+    for (const TrackHistory* part : parts) {
+      saved.AddGaps(part->gaps);
+      for (const auto& [identity, packets] : part->tracks) {
+        for (const RecordedSpeechRecord& packet : packets) {
+          const auto time = capture_times.find({packet.participant_id, packet.packet_number});
+          if (time != capture_times.end()) saved.AddPacket(packet, time->second);
+        }
+      }
+    }
+    return saved;
+  }
+
+  // Like `IsOwnMeeting`, also for a prompt resume or reload of a connection for which that holds.
+  bool ContinuesOwnMeeting(const LoggedConnection& connection) const {
+    return IsOwnMeeting(connection) ||
+           std::ranges::any_of(
+               log_.GetIdentity(connection.identity).connections, [&](const LoggedConnection* other) {
+                 return other->admitted_time && *other->admitted_time < *connection.admitted_time &&
+                        other->end_time > recording_.start_confirm_time + kLeaveDelay &&
+                        *connection.admitted_time < other->end_time + kResumeDeadline &&
+                        !cluster_.CanLoseNodeState(other->record->node_id, *other->admitted_time,
+                                                   recording_.start_confirm_time + kLeaveDelay) &&
+                        (other->participant_id == connection.participant_id ||
+                         !cluster_.HasFault(*other->admitted_time, *connection.admitted_time)) &&
+                        !log_.CanBeExpelled(*log_.FindSession(other->participant_id),
+                                            *connection.admitted_time) &&
+                        ContinuesOwnMeeting(*other);
+               });
+  }
+
   void Require(bool holds, RunTime time, std::string_view problem) {
     findings_.recording.CheckFact(holds, time, [&] {
       return fmt::format("call={} recording={} {}", log_.call_id, record_.recording_id, problem);
@@ -200,15 +283,22 @@ void CheckScriptMedia(const CallLog& log, const ClusterTimeline& cluster, RunFin
   }
   for (ScriptRecordingRecord record : script.recordings) {
     if (!record.continued_id.empty()) continue;
+    std::vector<const TrackHistory*> speech_parts;
+    if (record.speech) speech_parts.push_back(&*record.speech);
     for (const ScriptRecordingRecord& part : script.recordings) {
       if (part.continued_id.empty() || log.FindOriginalRecording(part.recording_id) != record.recording_id)
         continue;
+      if (part.speech) speech_parts.push_back(&*part.speech);
       for (const auto& [participant_id, times] : part.tile_times)
         record.tile_times[participant_id].insert(times.begin(), times.end());
     }
     RecordingCheck check(log, cluster, record, findings);
     check.CheckTiles();
     check.CheckCoverage();
+    check.CheckSpeech(speech_parts, "");
+    const auto first_speech = script.first_speech.find(record.recording_id);
+    if (first_speech != script.first_speech.end() && speech_parts.size() == 1)
+      check.CheckSpeech({&first_speech->second}, " at the first answer with the state stopped");
   }
 }
 

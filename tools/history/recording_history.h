@@ -71,8 +71,11 @@ struct TrackHistory {
   std::map<std::string, std::vector<RecordedSpeechRecord>> tracks;  // By identity.
   std::vector<ListedGapRecord> gaps;
   TimeDelta start{};  // Of the tracks and the export.
+  // These two are set by `ReadTrackSnapshot`. A recording that is stopping again has no tracks here.
+  bool is_stopping = false;
+  TimeDelta wall_time_offset{};  // From the run's clock to the reader's wall clock.
 
-  RONDE_SERIALIZE(tracks, gaps, start)
+  RONDE_SERIALIZE(tracks, gaps, start, is_stopping, wall_time_offset)
 };
 
 // One attempt of an API request.
@@ -107,10 +110,12 @@ struct RecordingHistory {
   std::map<std::vector<int>, RunTime> replica_sets;
   std::optional<RunTime> not_found_time;      // When a listing was first answered with status 404.
   std::vector<std::string> continuation_ids;  // The recordings in other cells that continue it, in order.
+  // Read at the first answer with the state "stopped". Absent if that failed, or if it has a continuation.
+  std::optional<TrackHistory> first_speech;
 
   RONDE_SERIALIZE(call_index, recording_id, start_request_time, stop_request_time, error, polled_segments,
                   segments, gaps, start_response_time, stopped_time, newest_tile_times, failed_starts, speech,
-                  replica_sets, not_found_time, continuation_ids)
+                  replica_sets, not_found_time, continuation_ids, first_speech)
 };
 
 }  // namespace ronde::tools

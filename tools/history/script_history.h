@@ -7,6 +7,7 @@
 #include <set>
 
 #include "tools/history/client_history.h"
+#include "tools/history/recording_history.h"
 
 namespace ronde::tools {
 
@@ -40,8 +41,9 @@ struct ScriptRecordingRecord {
   // The capture times of each participant's camera frames that the recording shows.
   std::map<ParticipantId, std::set<RunTime>> tile_times;
   std::string continued_id;  // Of the recording in a lost cell that it continues.
+  std::optional<TrackHistory> speech;
 
-  RONDE_SERIALIZE(recording_id, stop_reason, has_gaps, tile_times, continued_id)
+  RONDE_SERIALIZE(recording_id, stop_reason, has_gaps, tile_times, continued_id, speech)
 };
 
 struct ScriptHistory {
@@ -50,8 +52,10 @@ struct ScriptHistory {
   std::vector<ApiRequestRecord> requests;  // By end time.
   std::vector<ScriptRecordingRecord> recordings;
   std::string error;  // Why `recordings` is incomplete.
+  // By recording ID: what was read at the first answer to a stop with the state "stopped".
+  std::map<std::string, TrackHistory> first_speech;
 
-  RONDE_SERIALIZE(clients, requests, recordings, error)
+  RONDE_SERIALIZE(clients, requests, recordings, error, first_speech)
 };
 
 // One step of a HostScript, with all its requests and their attempts.

@@ -19,6 +19,8 @@ AudioSender::AudioSender(Scheduler& scheduler, const RunClock& clock, ClientHist
       sends_voice_(sends_voice),
       rtp_offset_(static_cast<uint32_t>(scheduler.GenerateRandom())),
       timer_(scheduler, [this] { SendPacket(); }) {
+  // A client that resumes the session of an earlier one must not repeat its numbers.
+  packet_number_ = static_cast<uint32_t>(2 * (std::max(clock.GetNow(), RunTime()) / kSpeechPacketInterval));
   if (history.has_media) return;
   for (SpeakerTurn& turn : turns_)
     turn.end_time = std::min(turn.end_time, turn.start_time + kThinnedTurnDuration);

@@ -10,6 +10,7 @@
 #include "media/model/audio_packet.h"
 #include "media/stamp/h264_bitstream.h"
 #include "tools/loadgen/track_reader.h"
+#include "tools/loadgen/track_snapshot.h"
 #include "tools/signalling_client/json_fields.h"
 
 namespace ronde::tools {
@@ -231,7 +232,13 @@ void RecordingClient::HandleStopOutcome(const std::string& state) {
   }
   // The checker reads only the recordings of calls with media.
   is_finished_ = !has_media_;
-  if (has_media_) read_timer_.StartAt(clock_.ToTimestamp(plan_.workload.duration));
+  if (!has_media_) return;
+  const auto read_later = [this](std::optional<TrackHistory> speech) {
+    history_.first_speech = std::move(speech);
+    read_timer_.StartAt(clock_.ToTimestamp(plan_.workload.duration));
+  };
+  if (state != "stopped" || part_ids_.size() > 1) return read_later(std::nullopt);
+  ReadTrackSnapshot(scheduler_, clock_, api_client_, history_.recording_id, /*deadline=*/{}, read_later);
 }
 
 void RecordingClient::StartReading() {

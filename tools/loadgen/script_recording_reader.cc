@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "media/stamp/h264_bitstream.h"
+#include "tools/loadgen/track_snapshot.h"
 #include "tools/signalling_client/json_fields.h"
 
 namespace ronde::tools {
@@ -26,9 +27,11 @@ Status AddTiles(ByteView video, ScriptRecordingRecord& recording) {
 
 }  // namespace
 
-ScriptRecordingReader::ScriptRecordingReader(Scheduler& scheduler, ApiClient& api_client,
-                                             const CallId& call_id, ScriptHistory& history)
+ScriptRecordingReader::ScriptRecordingReader(Scheduler& scheduler, const RunClock& clock,
+                                             ApiClient& api_client, const CallId& call_id,
+                                             ScriptHistory& history)
     : scheduler_(scheduler),
+      clock_(clock),
       api_client_(api_client),
       history_(history),
       deadline_(scheduler.GetNow() + kRetryDuration) {
@@ -73,6 +76,14 @@ void ScriptRecordingReader::StopRecording(size_t index) {
 }
 
 void ScriptRecordingReader::ReadRecording(size_t index) {
+  ++pending_request_count_;
+  ReadTrackSnapshot(scheduler_, clock_, api_client_, history_.recordings[index].recording_id, deadline_,
+                    guard_.Bind([this, index](std::optional<TrackHistory> speech) {
+                      --pending_request_count_;
+                      if (!speech)
+                        history_.error = fmt::format("the tracks of {} are unreadable", GetPath(index));
+                      history_.recordings[index].speech = std::move(speech);
+                    }));
   SendJsonRequest("GET", GetPath(index), [this, index](const json::value& listing) {
     history_.recordings[index].stop_reason = GetString(listing, "stop_reason");
     if (const json::value* id = listing.as_object().if_contains("continues"); id != nullptr && !id->is_null())

@@ -3,6 +3,7 @@
 #include <boost/json/fwd.hpp>
 
 #include "tools/loadgen/api_client.h"
+#include "tools/loadgen/run_clock.h"
 
 namespace ronde::tools {
 
@@ -10,8 +11,8 @@ namespace ronde::tools {
 class ScriptRecordingReader {
  public:
   // The references must outlive this object.
-  ScriptRecordingReader(Scheduler& scheduler, ApiClient& api_client, const CallId& call_id,
-                        ScriptHistory& history);
+  ScriptRecordingReader(Scheduler& scheduler, const RunClock& clock, ApiClient& api_client,
+                        const CallId& call_id, ScriptHistory& history);
 
   bool IsFinished() const { return pending_request_count_ == 0; }
 
@@ -30,6 +31,7 @@ class ScriptRecordingReader {
   }
 
   Scheduler& scheduler_;
+  const RunClock& clock_;
   ApiClient& api_client_;
   ScriptHistory& history_;
   const Timestamp deadline_;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "tools/loadgen/client_group.h"
+#include "tools/loadgen/track_snapshot.h"
 #include "tools/signalling_client/json_fields.h"
 
 namespace ronde::tools {
@@ -29,11 +30,10 @@ RunPlan CreateScriptPlan(const CallScript& script, const Workload& workload) {
   plan.workload.cluster.region_links = workload.cluster.region_links;
   for (const ScriptStep& step : script.steps) {
     if (!StartsClient(step)) continue;
-    plan.clients.push_back({.kind = ClientKind::kPhone,
-                            .has_camera = true,
-                            .is_muted = true,
-                            .join_time = step.time,
-                            .leave_time = run_duration});
+    plan.calls[0].speaker_turns.push_back(
+        {step.time, run_duration, static_cast<ClientIndex>(plan.clients.size())});
+    plan.clients.push_back(
+        {.kind = ClientKind::kPhone, .has_camera = true, .join_time = step.time, .leave_time = run_duration});
     plan.identities.push_back(step.identity);
   }
   return plan;
@@ -161,6 +161,8 @@ void ScriptRunner::SendRequest(ScriptAction action, const std::string& subject, 
                 recording_id_ = GetString(recording, "recording_id");
               });
             }
+            if (action == ScriptAction::kStopRecording && status == 200)
+              ReadFirstSpeech(subject, response->body);
             if ((status != 0 && status < 500) || remaining_attempt_count == 1) return;
             ++pending_request_count_;
             ScheduleAction(clock_.GetNow() + kRetryDelay, [=, this] {
@@ -170,11 +172,26 @@ void ScriptRunner::SendRequest(ScriptAction action, const std::string& subject, 
           }));
 }
 
+void ScriptRunner::ReadFirstSpeech(const std::string& recording_id, const std::string& summary) {
+  bool is_stopped = false;
+  std::ignore = ReadJson(summary, [&](const boost::json::value& recording) {
+    is_stopped =
+        GetString(recording, "state") == "stopped" && GetString(recording, "recording_id") == recording_id;
+  });
+  if (!is_stopped || !stopped_recording_ids_.insert(recording_id).second) return;
+  ++pending_request_count_;
+  ReadTrackSnapshot(scheduler_, clock_, api_client_, recording_id, /*deadline=*/{},
+                    guard_.Bind([this, recording_id](std::optional<TrackHistory> speech) {
+                      --pending_request_count_;
+                      if (speech) history_.first_speech[recording_id] = *std::move(speech);
+                    }));
+}
+
 void ScriptRunner::FinishScript() {
   while (!clients_.empty()) StopClient(clients_.begin()->first, /*sends_leave=*/true);
   if (pending_request_count_ > 0)
     return ScheduleAction(clock_.GetNow() + kRetryDelay, [this] { FinishScript(); });
-  reader_.emplace(scheduler_, api_client_, script_.call_id, history_);
+  reader_.emplace(scheduler_, clock_, api_client_, script_.call_id, history_);
 }
 
 }  // namespace ronde::tools

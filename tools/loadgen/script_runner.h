@@ -33,6 +33,8 @@ class ScriptRunner {
   // Remembers the client's resume token, unless a newer client of its identity has left one.
   void StopClient(ClientIndex client_index, bool sends_leave);
   void SendRequest(ScriptAction action, const std::string& subject, int remaining_attempt_count);
+  // `summary` is the answer to a stop.
+  void ReadFirstSpeech(const std::string& recording_id, const std::string& summary);
   void FinishScript();
   void ScheduleAction(RunTime time, std::function<void()> action);
 
@@ -50,6 +52,7 @@ class ScriptRunner {
   ClientIndex next_client_index_ = 0;
   std::map<std::string, Identity> identities_;
   std::string recording_id_;
+  std::set<std::string> stopped_recording_ids_;
   int pending_request_count_ = 0;
   std::optional<ScriptRecordingReader> reader_;
   CallbackGuard guard_;
