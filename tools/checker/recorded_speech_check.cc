@@ -120,7 +120,7 @@ class SpeechInspector {
   void CheckDeliveredPackets(const TrackHistory& speech, std::string_view read_description) {
     // Without a recorded packet, only the start relates the two clocks.
     SavedSpeech saved(speech.start - start_time_);
-    saved.AddGaps(speech.gaps);
+    saved.AddPart(speech);
     for (const auto& [identity, packets] : speech.tracks) {
       for (const RecordedSpeechRecord& packet : packets) {
         if (const SentSpeechRecord* sent = call_.FindSentSpeech(packet.participant_id, packet.packet_number))
@@ -178,8 +178,16 @@ class SpeechInspector {
     const bool has_client_fault = std::ranges::any_of(call_.call.client_indexes, [&](ClientIndex index) {
       return call_.links.IsImpaired(index, LinkSide::kUplink, start, end);
     });
+    // A join without an answer may have been committed through a cell that the call's scope lacks.
+    const bool has_unanswered_join = std::ranges::any_of(call_.call.client_indexes, [&](ClientIndex index) {
+      return std::ranges::any_of(call_.history.clients[index].connections,
+                                 [](const ConnectionRecord& connection) {
+                                   return !connection.joined_time && !connection.error_time;
+                                 });
+    });
+    const ClusterTimeline& cluster = has_unanswered_join ? call_.cluster.GetDeployment() : call_.cluster;
     findings_.CheckFact(
-        recording_.speech->gaps.empty() || has_client_fault || CanCauseSpeechGap(call_.cluster, start, end),
+        recording_.speech->gaps.empty() || has_client_fault || CanCauseSpeechGap(cluster, start, end),
         recording_.stop_request_time, [&] {
           return fmt::format("call={} recording={} has a speech gap that no fault explains",
                              call_.call.call_id, recording_.recording_id);

@@ -185,7 +185,7 @@ class RecordingCheck {
     }
     SavedSpeech saved(parts.front()->wall_time_offset);
     for (const TrackHistory* part : parts) {
-      saved.AddGaps(part->gaps);
+      saved.AddPart(*part);
       for (const auto& [identity, packets] : part->tracks) {
         for (const RecordedSpeechRecord& packet : packets) {
           const auto time = capture_times.find({packet.participant_id, packet.packet_number});

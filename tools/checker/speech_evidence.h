@@ -29,9 +29,8 @@ class SavedSpeech {
   explicit SavedSpeech(TimeDelta fallback_offset) : fallback_offset_(fallback_offset) {}
 
   void AddPacket(const RecordedSpeechRecord& packet, RunTime capture_time);
-  void AddGaps(const std::vector<ListedGapRecord>& gaps) {
-    gaps_.insert(gaps_.end(), gaps.begin(), gaps.end());
-  }
+  // For the recording, and for each continuation.
+  void AddPart(const TrackHistory& part);
   // Returns the problem of a delivered packet, or an empty string. `can_be_lost` is called for a marked one.
   std::string_view FindProblem(ParticipantId participant_id, const SentSpeechRecord& packet, bool is_regional,
                                const std::function<bool()>& can_be_lost) const;
@@ -42,6 +41,7 @@ class SavedSpeech {
   // From the run's clock to the recording's timeline, by participant and packet number.
   std::map<std::pair<ParticipantId, uint32_t>, TimeDelta> offsets_;
   std::vector<ListedGapRecord> gaps_;
+  std::vector<TimeDelta> start_times_;
 };
 
 }  // namespace ronde::tools

@@ -8,4 +8,4 @@
 
 **Fix.** The stop commits the [list of edges](../../decisions/speech_coverage.md), and the recording is `stopping` until each has confirmed. An edge that has not even seen the start saves the speech that it holds.
 
-**Tests.** `SpeechCoverageTest.StopWaitsForAnEdgeWhoseLedgerIsUncommitted` and `StopSavesTheSpeechOfAnEdgeThatHasNotSeenTheStart`.
+**Test.** `SpeechCoverageTest.StopWaitsForAnEdgeWhoseLedgerIsUncommitted`.

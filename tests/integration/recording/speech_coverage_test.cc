@@ -2,6 +2,7 @@
 
 #include <boost/json/parse.hpp>
 
+#include "testing/known_issue.h"
 #include "tests/integration/api/api_test_support.h"
 
 namespace ronde::tools {
@@ -63,13 +64,16 @@ class SpeechCoverageTest : public ApiTest {
     speech_end_time_ = client_host_.GetWallTime();
   }
 
+  bool IsSpeechMarked(const json::value& recording) const {
+    return std::ranges::any_of(recording.at("speech_gaps").as_array(), [&](const json::value& gap) {
+      return WallTime(TimeDelta(gap.at("start_us").as_int64())) <= speech_start_time_ &&
+             WallTime(TimeDelta(gap.at("end_us").as_int64())) >= speech_end_time_;
+    });
+  }
   void ExpectMarkedSpeech() {
     const json::value recording = RequestJson("GET", path_);
     EXPECT_NE(recording.at("health"), "ok");
-    EXPECT_TRUE(std::ranges::any_of(recording.at("speech_gaps").as_array(), [&](const json::value& gap) {
-      return WallTime(TimeDelta(gap.at("start_us").as_int64())) <= speech_start_time_ &&
-             WallTime(TimeDelta(gap.at("end_us").as_int64())) >= speech_end_time_;
-    })) << recording;
+    EXPECT_TRUE(IsSpeechMarked(recording)) << recording;
   }
   void ExpectStopWithoutSpeechGap() {
     EXPECT_EQ(RequestJson("POST", path_ + "/stop").at("state"), "stopped");
@@ -202,8 +206,9 @@ TEST_F(SpeechCoverageTest, StopSavesTheSpeechOfAnEdgeThatHasNotSeenTheStart) {
   Join("alice", controller_index_);
   ScriptedParticipant& bob = Join("bob", edge_index_);
   world_.RunFor(2s);
-  world_.GetNetwork().SetBlocked(cluster_.GetNodeHost(controller_index_), cluster_.GetNodeHost(edge_index_),
-                                 true);
+  world_.GetNetwork().SetConditions(cluster_.GetNodeHost(controller_index_),
+                                    cluster_.GetNodeHost(edge_index_),
+                                    simulation::LinkConditions{.delay = 900ms});
   path_ = "/v1/recordings/" +
           std::string(
               RequestJson("POST", "/v1/recordings", R"({"call_id": "call"})").at("recording_id").as_string());
@@ -258,6 +263,61 @@ TEST_F(SpeechCoverageTest, DrainsOfTheControllerAndAnEdgeLeaveNoGap) {
   ASSERT_TRUE(cluster_.RestartNode(edge_index_, EventDisk::kKept));
   world_.RunFor(3s);
   ExpectStopWithoutSpeechGap();
+}
+
+// The only participant's connection is lost for so long that its composite has stopped.
+class UnconfirmedResumeTest : public SpeechCoverageTest {
+ protected:
+  UnconfirmedResumeTest() { StartRecording(); }
+
+  // The participant resumes on the controller's node without etcd, and speaks until that node fails.
+  void ResumeInOutage(TimeDelta speech_duration) {
+    alice_.CloseConnection();
+    world_.RunFor(20s);
+    SetMetadataAvailable(false);
+    alice_.Connect(controller_index_);
+    ASSERT_TRUE(world_.RunUntil([&] { return alice_.IsInCall(); }, 1s));
+    world_.RunFor(100ms);
+    Speak(alice_, speech_duration);
+    cluster_.KillNode(controller_index_);
+    SetMetadataAvailable(true);
+    world_.RunFor(10s);
+  }
+
+  ScriptedParticipant& alice_ = Join("alice", edge_index_);
+};
+
+TEST_F(UnconfirmedResumeTest, MarksTheSpeechOfAResumeInALongOutage) {
+  ResumeInOutage(6s);
+  ExpectMarkedSpeech();
+}
+
+TEST_F(UnconfirmedResumeTest, KnownIssueMarksTheSpeechOfAResumeInAShortOutage) {
+  ResumeInOutage(500ms);
+  ExpectKnownIssue("OPEN-3", IsSpeechMarked(RequestJson("GET", path_)));
+}
+
+TEST_F(UnconfirmedResumeTest, KnownIssueSendsNotSavingDuringAnOutage) {
+  SetMetadataAvailable(false);
+  Speak(alice_, 10s);
+  ASSERT_EQ(alice_.FindLastMessage("call").at("recording_fault"), "metadata_unavailable");
+  ExpectKnownIssue("OPEN-32", std::ranges::any_of(events_, [](const json::value& event) {
+                     return event.at("type") == "recording.not_saving";
+                   }));
+}
+
+TEST_F(UnconfirmedResumeTest, KnownIssueEndsTheVideoWithTheMeetingWithoutAController) {
+  SetMetadataAvailable(false);
+  cluster_.KillNode(controller_index_);
+  alice_.SendMessage(R"({"type": "leave"})");
+  world_.RunFor(15s);
+  SetMetadataAvailable(true);
+  world_.RunFor(20s);
+  const json::value recording = RequestJson("GET", path_);
+  ASSERT_EQ(recording.at("state"), "stopped");
+  const TimeDelta overrun(recording.at("segments").as_array().back().at("end_us").as_int64() -
+                          recording.at("stopped_at_us").as_int64());
+  ExpectKnownIssue("OPEN-34", overrun <= 3s);
 }
 
 }  // namespace
