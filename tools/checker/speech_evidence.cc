@@ -54,7 +54,7 @@ bool IsSpeechDelivered(const ClusterTimeline& cluster, const ClientHistory& clie
         time < std::max(*connection.admitted_time, *connection.connected_time))
       return false;
     for (const std::optional<RunTime>& end_time :
-         {connection.end_time, connection.error_time, connection.leave_time}) {
+         {connection.end_time, connection.failure_time, connection.error_time, connection.leave_time}) {
       if (end_time && *end_time <= arrival_time + GetMaxSpeechTransitTime(cluster)) return false;
     }
     // A client is not told when its edge admits it again.

@@ -30,10 +30,14 @@ RunPlan CreateScriptPlan(const CallScript& script, const Workload& workload) {
   plan.workload.cluster.region_links = workload.cluster.region_links;
   for (const ScriptStep& step : script.steps) {
     if (!StartsClient(step)) continue;
-    plan.calls[0].speaker_turns.push_back(
-        {step.time, run_duration, static_cast<ClientIndex>(plan.clients.size())});
-    plan.clients.push_back(
-        {.kind = ClientKind::kPhone, .has_camera = true, .join_time = step.time, .leave_time = run_duration});
+    if (script.has_speech)
+      plan.calls[0].speaker_turns.push_back(
+          {step.time, run_duration, static_cast<ClientIndex>(plan.clients.size())});
+    plan.clients.push_back({.kind = ClientKind::kPhone,
+                            .has_camera = true,
+                            .is_muted = !script.has_speech,
+                            .join_time = step.time,
+                            .leave_time = run_duration});
     plan.identities.push_back(step.identity);
   }
   return plan;

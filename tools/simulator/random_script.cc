@@ -35,7 +35,7 @@ class ScriptGenerator {
       if (random_.GenerateBoolean(0.55)) actions.insert(actions.end(), group.begin(), group.end());
     }
     identity_count_ = 1 + random_.GenerateBelow(kIdentities.size());
-    text_ = fmt::format("\n[[scripts]]\ncall_id = \"{}\"\nsteps = [\n", call_id);
+    text_ = fmt::format("\n[[scripts]]\ncall_id = \"{}\"\nspeech = true\nsteps = [\n", call_id);
     time_ms_ = DrawBelow(first_fault_time_ms_);
     if (random_.GenerateBoolean(0.4)) AddStep(kStartRecording, "");
     for (size_t index = 0; index < identity_count_; ++index) {

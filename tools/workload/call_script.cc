@@ -23,6 +23,7 @@ std::string ReadScriptName(TomlReader& table, std::string_view key) {
 
 CallScript ReadCallScript(TomlReader& table, TimeDelta run_duration) {
   CallScript script{ReadScriptName(table, "call_id")};
+  script.has_speech = table.ReadBoolean("speech", script.has_speech);
   for (TomlReader& entry : table.ReadTables("steps")) {
     ScriptStep& step = script.steps.emplace_back(ScriptStep{ReadScriptTime(entry, "at_s", run_duration)});
     step.action = static_cast<ScriptAction>(

@@ -73,8 +73,9 @@ struct ScriptStep {
 struct CallScript {
   std::string call_id;
   std::vector<ScriptStep> steps;
+  bool has_speech = false;  // Each client has a microphone, and speaks all the time.
 
-  RONDE_SERIALIZE(call_id, steps)
+  RONDE_SERIALIZE(call_id, steps, has_speech)
 };
 
 enum class WebhookFailure : uint8_t {
