@@ -17,9 +17,18 @@ constexpr int kMaxIdlePairCount = 16;
 constexpr int kRangePairsPerIdlePair = 64;
 // The loss of one zone of three adds half to a node's rooms, so a larger part could not be used.
 constexpr int kRangePairsPerStandbyPair = 3;
+// With more of the range announced or quarantined, a node has no idle pairs until its first call.
+constexpr int kRangePairsPerAnnouncedPair = 4;
 // Per call of `PrepareTakeovers`. Each pair takes two sockets, about 30 us.
 constexpr size_t kMaxStandbyPairChange = 128;
 constexpr size_t kMaxForeignSsrcCount = 16;
+
+int CountAnnouncedPairs(const AnnouncedPorts& ports, int first_pair, int pair_count) {
+  int announced_count = 0;
+  for (int pair = first_pair; pair < first_pair + pair_count; ++pair)
+    announced_count += ports.Contains(static_cast<uint16_t>(2 * pair)) ? 1 : 0;
+  return announced_count;
+}
 
 }  // namespace
 
@@ -31,8 +40,12 @@ RtpPortPool::RtpPortPool(Scheduler& scheduler, const RoomNetwork& network, Metad
       range_pair_count_((network.rtp_ports.last + 1) / 2 - first_range_pair_),
       idle_pair_count_(std::min(kMaxIdlePairCount, range_pair_count_ / kRangePairsPerIdlePair)),
       random_engine_(random_seed),
-      announced_ports_(scheduler, metadata_store, self,
-                       [this] { std::ignore = FillPool(idle_pair_count_); }) {}
+      announced_ports_(scheduler, metadata_store, self, [this] {
+        // Each restart quarantines the idle pairs, so a node that keeps restarting would use up the range.
+        if (CountAnnouncedPairs(announced_ports_, first_range_pair_, range_pair_count_) <
+            range_pair_count_ / kRangePairsPerAnnouncedPair)
+          std::ignore = FillPool(idle_pair_count_);
+      }) {}
 
 bool RtpPortPool::PrepareTakeovers(size_t pair_count) {
   pair_count = std::min<size_t>(pair_count, range_pair_count_ / kRangePairsPerStandbyPair);

@@ -291,6 +291,26 @@ TEST_F(SipIsolationTest, NodeWhosePortsAreAllQuarantinedRefusesRoomsForADay) {
   EXPECT_EQ(rooms_.back().Dial(0, "call").status, 200);
 }
 
+TEST_F(SipIsolationTest, RestartsWithoutRoomsDoNotQuarantineTheLastPorts) {
+  cluster_.KillNode(0);
+  StoredPorts stored;
+  const RtpPortRange range;
+  // It leaves 25 pairs.
+  for (uint16_t port = range.first; port < range.last; port += 2) {
+    if (port % 400 != 0) stored.rtp_ports.push_back(port);
+  }
+  world_.RunFor(2s);
+  ASSERT_TRUE(world_.GetMetadataService().ApplyTransaction(
+      {.writes = {{GetStoredPortsKey(NodeId{0}), StoredPortsFormat::Encode(stored)}}}));
+  for (int restart_index = 0; restart_index < 3; ++restart_index) {
+    if (restart_index > 0) cluster_.KillNode(0);
+    ASSERT_TRUE(cluster_.RestartNode(0, EventDisk::kEmpty));
+    ASSERT_TRUE(cluster_.WaitUntilReady());
+    world_.RunFor(2s);
+  }
+  EXPECT_EQ(AddPhone(kNatPhoneSdp).Dial(0, "call").status, 200);
+}
+
 TEST_F(SipIsolationTest, RoomThatIsRemovedWhileItsNodeIsDownGetsOneBye) {
   Join("ada", 0);
   const int node_index = FindController() == 1 ? 2 : 1;
