@@ -60,7 +60,10 @@ Task<Result<LocalContent>> EvacuateRecording(RepairContext& repair_context, Loca
                                 result.missing_copy_count)};
   }
   if (!IsArchivePage(recording_id)) {
-    const Status status = co_await ReplicateRecord(context, *stored, job.record_selector);
+    // A node with a full disk is selected again once the selector has forgotten it, as after a long pass.
+    Status status = co_await ReplicateRecord(context, *stored, job.record_selector);
+    for (size_t retry_count = 0; !status && retry_count < kReplicaCount; ++retry_count)
+      status = co_await ReplicateRecord(context, *stored, job.record_selector);
     if (!status) co_return status.GetError();
   }
   co_return is_listed ? LocalContent::kListed : LocalContent::kUnverified;

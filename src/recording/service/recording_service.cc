@@ -13,6 +13,7 @@
 #include "recording/service/recording_sweeper.h"
 #include "recording/store/disk_probe.h"
 #include "recording/store/scrubber.h"
+#include "recording/store/timeout_disk.h"
 #include "recording/upload/upload_scheduler.h"
 #include "recording/writer/writer_host.h"
 
@@ -29,9 +30,10 @@ struct RecordingService::Components {
                     std::bind_front(&Components::AnnounceWrite, this),
                     GetRebuildCompletionKey(environment.membership))},
         repair_context{context, environment.repair_rate},
-        files(environment.disk),
-        record_files(context, environment.disk),
-        disk_probe(context, environment.disk),
+        disk(environment.scheduler, environment.disk, environment.counters),
+        files(disk),
+        record_files(context, disk),
+        disk_probe(context, disk),
         store(
             context, files,
             {.on_segment_received = std::bind_front(&RepairScheduler::AddLedger, &repair_scheduler),
@@ -87,6 +89,7 @@ struct RecordingService::Components {
   RecordingObserver observer;
   RecordingContext context;
   RepairContext repair_context;
+  TimeoutDisk disk;
   LedgerFiles files;
   RecordFiles record_files;
   DiskProbe disk_probe;

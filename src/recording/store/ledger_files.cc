@@ -109,6 +109,8 @@ Task<Result<Segment>> LedgerFiles::ReadSegment(LedgerId ledger_id, uint32_t inde
   Channel<Result<Bytes>> reads;
   disk_.ReadFile(file_name, segment.info.file_offset, segment.info.size, reads.CreateCallback());
   Result<Bytes> data = co_await reads.Receive();
+  // A disk that hangs shows nothing about the copy.
+  if (!data && data.GetError().code == ErrorCode::kTimeout) co_return data.GetError();
   if (data) segment.data = std::move(*data);
   if (segment.IsIntact()) {
     corrupt_segments_.erase({ledger_id, index});
