@@ -31,5 +31,5 @@ hands whatever is older than 1 s to its own node.
 
 ## Cost
 
-A removal, recall or change of permissions of an identity in a breakout takes two more commits, and one more per further breakout on its path. Made in the breakout, it takes another. A change of any other identity takes none in a main call, and
+A removal, recall or change of permissions of an identity in a breakout takes two more commits, and one more per further breakout on its path or of an earlier round. Made in the breakout, it takes another. A change of an identity that was never moved takes none in a main call, and
 one in a breakout. A moderator's move reads each destination's settings once. These changes get 503 while the breakout's cell is down.

@@ -104,9 +104,10 @@ std::optional<Forwarding> CallSettings::FindForwarding(const Participant& partic
 Forwarding CallSettings::CreateForwarding(const Move& move, const Participant& participant) const {
   PermissionChange change = move.permissions;
   if (const auto entry = overrides.find(participant.identity); entry != overrides.end()) {
-    change.AppendChange(participant.session_number != 0
-                            ? entry->second.permissions
-                            : entry->second.GetPermissionsForJoin(participant.move_number));
+    const AccessOverride& access = entry->second;
+    change.AppendChange(move.SelectCarriedChange(
+        access, participant.session_number != 0 ? access.permissions
+                                                : access.GetPermissionsForJoin(participant.move_number)));
   }
   return {move.destination, move.number, change.ApplyTo(participant.permissions), move.sequence};
 }

@@ -27,20 +27,6 @@ std::string_view GetName(DepartureReason reason);
 // Returns the error for a participant whom the settings refuse.
 Error MakeEvictionError(DepartureReason reason);
 
-// What one or several participants have joined with.
-struct JoinCredentials {
-  // Bounds a call's head. A list of this size may lack some PINs.
-  static constexpr size_t kMaxPinHashCount = 1024;
-
-  WallTime expiry_time;              // Of a join token or digest credentials.
-  std::vector<uint64_t> pin_hashes;  // In the order of their first use.
-  WallTime pin_expiry_time;
-
-  void AddCredentials(const JoinCredentials& other);
-  bool operator==(const JoinCredentials&) const = default;
-  RONDE_SERIALIZE(expiry_time, pin_hashes, pin_expiry_time)
-};
-
 struct Removal {
   // If the identity came with a PIN, its caller's sessions from this number on are refused too.
   uint64_t sequence = 0;
@@ -81,6 +67,8 @@ struct CallSettings {
   std::vector<std::string> pinned_identities;
   // In a breakout: the `BreakoutUpdate::end_sequence` that has ended its last meeting.
   uint64_t main_end_sequence = 0;
+  // In a main call: the breakouts that it has used, each with the time at which it forgets that one.
+  std::map<CallId, WallTime> breakout_expiry_times;
   Bytes unknown_fields;
 
   // A participant without a session number counts as one who joins now.
@@ -98,7 +86,7 @@ struct CallSettings {
   bool operator==(const CallSettings&) const = default;
   RONDE_SERIALIZE(version, expiry_time, creation_time, end_time, min_session_number, removals,
                   min_session_numbers, muted_kinds_by_identity, layout, entry_policy, admission_sequence,
-                  overrides, moves, pinned_identities, main_end_sequence)
+                  overrides, moves, pinned_identities, main_end_sequence, breakout_expiry_times)
 };
 
 }  // namespace ronde

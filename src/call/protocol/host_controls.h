@@ -3,6 +3,7 @@
 // The parts of a call's settings with which a host decides who enters, and who may do what.
 
 #include <string>
+#include <vector>
 
 #include "base/auth/permissions.h"
 #include "base/identifiers.h"
@@ -81,6 +82,20 @@ struct EntryPolicy {
   RONDE_SERIALIZE(has_waiting_room, is_locked, max_participant_count)
 };
 
+// What one or several participants have joined with.
+struct JoinCredentials {
+  // Bounds a call's head. A list of this size may lack some PINs.
+  static constexpr size_t kMaxPinHashCount = 1024;
+
+  WallTime expiry_time;              // Of a join token or digest credentials.
+  std::vector<uint64_t> pin_hashes;  // In the order of their first use.
+  WallTime pin_expiry_time;
+
+  void AddCredentials(const JoinCredentials& other);
+  bool operator==(const JoinCredentials&) const = default;
+  RONDE_SERIALIZE(expiry_time, pin_hashes, pin_expiry_time)
+};
+
 // Forwards an identity to another call. It is the only record of a move, so one commit decides it. Edges
 // follow it for a connection, a resume and a join. See journal/decisions/moves.md.
 struct Move {
@@ -103,12 +118,27 @@ struct Move {
   uint64_t pending_sequence = 0;
   // Set in the main call once that has recalled it from the breakouts, and in a breakout for the move back.
   std::optional<WallTime> recall_time;
+  // In a main call: a Bloom filter of the `CallSettings::breakout_expiry_times` that may have an override or
+  // a removal of the identity. It outlasts later moves.
+  uint64_t breakout_filter = 0;
+  // In a breakout: the identity has only visited it, so the breakout's own grants stay behind.
+  bool is_visitor = false;
+  std::optional<JoinCredentials> credentials;  // Of a room with a PIN, for its removal.
 
+  // Returns the part of `entry`'s `change` that the identity takes along.
+  PermissionChange SelectCarriedChange(const AccessOverride& entry, PermissionChange change) const {
+    if (!is_visitor) return change;
+    const Permissions hidden{Permission::kHidden};
+    const Permissions grants = (change.added - hidden) | (hidden - (hidden - change.removed));
+    const Permissions own_grants = grants - entry.main_update.value_or(MainCallUpdate()).mask;
+    return {change.added - own_grants, change.removed - own_grants};
+  }
   // Whether the destination may have a session of the identity, or may still accept one.
   bool IsOutstanding() const { return pending_sequence != 0 || (!recall_time && return_number < sequence); }
   bool operator==(const Move&) const = default;
   RONDE_SERIALIZE(destination, number, sequence, first_session_number, expiry_time, has_returned,
-                  return_number, was_waiting, permissions, pending_sequence, recall_time)
+                  return_number, was_waiting, permissions, pending_sequence, recall_time, breakout_filter,
+                  is_visitor, credentials)
 };
 
 // Where a participant must join next, and as what.

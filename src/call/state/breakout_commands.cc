@@ -8,12 +8,20 @@
 
 #include <algorithm>
 
+#include "base/hash.h"
 #include "call/state/transition.h"
 
 namespace ronde {
 namespace {
 
 using enum SettingsAction;
+
+// As long as a move to the breakout is kept.
+constexpr TimeDelta kBreakoutRetention = 24h;
+
+uint64_t GetFilterBit(const CallId& breakout_id) {
+  return uint64_t{1} << ComputeHash(AsBytes(breakout_id)) % 64;
+}
 
 PermissionChange SelectRestrictions(const PermissionChange& change) {
   const Permissions hidden{Permission::kHidden};
@@ -32,6 +40,8 @@ bool IsGrant(const ChangeSettings& command) {
 }
 
 void MarkPending(Transition& transition, Move& move, bool is_recall) {
+  // The number before it is that of the updates for the identity's other breakouts.
+  transition.TakeSequence();
   move.pending_sequence = transition.TakeSequence();
   transition.head.has_pending_moves = true;
   if (!is_recall) return;
@@ -42,16 +52,19 @@ void MarkPending(Transition& transition, Move& move, bool is_recall) {
 BreakoutUpdate CreateUpdate(const CallSettings& settings, const std::string& identity, const Move& move) {
   const auto entry = settings.overrides.find(identity);
   const auto readmission = settings.min_session_numbers.find(identity);
+  const bool has_ended = move.sequence < settings.min_session_number;
+  // A repeat after the confirmation could reach a breakout of the next meeting.
+  const bool is_ending = has_ended && move.return_number < settings.min_session_number;
   return {.identity = identity,
           .breakout_id = move.destination,
           .move_number = move.number,
           .move_sequence = move.sequence,
           .sequence = move.pending_sequence,
           .permissions = entry != settings.overrides.end() ? entry->second.permissions : PermissionChange(),
-          .is_recall = move.recall_time.has_value(),
+          .is_recall = move.recall_time && !has_ended,
           .is_readmission = readmission != settings.min_session_numbers.end() &&
                             readmission->second > move.sequence && !settings.removals.contains(identity),
-          .end_sequence = move.sequence < settings.min_session_number ? settings.min_session_number : 0};
+          .end_sequence = is_ending ? settings.min_session_number : 0};
 }
 
 // Returns the move with which the identity has left the breakout since the move of `update`, or null.
@@ -98,7 +111,9 @@ void ApplyUpdate(Transition& transition, const BreakoutUpdate& update, CallSetti
     move->second.has_returned = true;
   StoreMove(transition, update.identity, CallId(GetMainCallId(update.breakout_id)), update.move_sequence,
             settings);
-  settings.moves.at(update.identity).recall_time = transition.now;
+  Move& recall = settings.moves.at(update.identity);
+  recall.recall_time = transition.now;
+  recall.is_visitor = true;
 }
 
 }  // namespace
@@ -114,17 +129,32 @@ Result<std::optional<ChangeSettings>> FilterRelayedChange(const CallRecord& reco
     command.access.permissions = SelectRestrictions(command.access.permissions);
   command.access.metadata.reset();
   command.is_relayed = false;
-  if (!IsRestriction(command) && !IsGrant(command)) return std::optional<ChangeSettings>();
-  // The breakout may have authorized the moderator before this call has committed its demotion.
-  const Participant moderator{.identity = command.moderator_identity,
-                              .permissions = {Permission::kModerator}};
-  if (IsGrant(command) && !moderator.identity.empty() &&
-      (settings.removals.contains(moderator.identity) ||
-       !settings.GetAccess(moderator).Allows(Permission::kModerator))) {
-    return Error{ErrorCode::kPermissionDenied,
-                 fmt::format("identity={:?} is not a moderator of the main call", moderator.identity)};
+  if (!command.moderator_identity.empty()) {
+    // A breakout's moderator has no power over those who were back in the main call.
+    if (IsRestriction(command) && !move->second.IsOutstanding() && !command.was_in_breakout)
+      return std::optional<ChangeSettings>();
+    // The breakout has its own moderators, and may have authorized one before this call has demoted it. Their
+    // grants stay in the breakout.
+    const Participant moderator{.identity = command.moderator_identity,
+                                .permissions = {Permission::kModerator}};
+    if (settings.removals.contains(moderator.identity) ||
+        !settings.GetAccess(moderator).Allows(Permission::kModerator)) {
+      command.access.permissions = SelectRestrictions(command.access.permissions);
+      if (IsGrant(command) && !command.was_in_breakout) {
+        return Error{ErrorCode::kPermissionDenied,
+                     fmt::format("identity={:?} is not a moderator of the main call", moderator.identity)};
+      }
+      if (command.access.is_waiting == false) command.access.is_waiting.reset();
+    }
   }
+  if (!IsRestriction(command) && !IsGrant(command)) return std::optional<ChangeSettings>();
   return std::optional(std::move(command));
+}
+
+void RecordBreakout(const Transition& transition, const CallId& breakout_id, Move& move,
+                    CallSettings& settings) {
+  settings.breakout_expiry_times[breakout_id] = transition.now + kBreakoutRetention;
+  move.breakout_filter |= GetFilterBit(breakout_id);
 }
 
 void MarkPendingMoves(Transition& transition, const ChangeSettings& command, CallSettings& settings) {
@@ -137,9 +167,7 @@ void MarkPendingMoves(Transition& transition, const ChangeSettings& command, Cal
   if (command.action == kEnd) {
     // A breakout whose visitors have returned can still have a dialled room or a recording.
     for (auto& [identity, move] : settings.moves) {
-      if (IsBreakoutOf(move.destination, command.call_id) &&
-          move.sequence > transition.record.settings.min_session_number)
-        MarkPending(transition, move, /*is_recall=*/true);
+      if (IsBreakoutOf(move.destination, command.call_id)) MarkPending(transition, move, /*is_recall=*/true);
     }
     return;
   }
@@ -149,10 +177,16 @@ void MarkPendingMoves(Transition& transition, const ChangeSettings& command, Cal
   }
   Move* move = find_move(command.identity);
   if (move == nullptr) return;
+  if (!command.relay_source_id.empty()) RecordBreakout(transition, command.relay_source_id, *move, settings);
   if (command.action == kReadmit && transition.record.settings.removals.contains(command.identity))
     MarkPending(transition, *move, /*is_recall=*/false);
-  if (!move->IsOutstanding()) return;
   const bool is_update = command.action == kUpdateParticipant;
+  if (!move->IsOutstanding()) {
+    // A breakout may have its own grant for the next visit.
+    if (is_update && !SelectRestrictions(command.access.permissions).IsEmpty())
+      MarkPending(transition, *move, /*is_recall=*/false);
+    return;
+  }
   const bool is_recall = command.action == kRemove || (is_update && command.access.is_waiting == true);
   if (is_recall || (is_update && !command.access.permissions.IsEmpty()))
     MarkPending(transition, *move, is_recall);
@@ -168,8 +202,9 @@ void UpdateBreakout(Transition& transition, const ChangeSettings& command, CallS
 void ConfirmMoves(Transition& transition, const ChangeSettings& command, CallSettings& settings) {
   for (const BreakoutUpdate& update : command.breakout_updates) {
     const auto move = settings.moves.find(update.identity);
-    if (move != settings.moves.end() && move->second.pending_sequence == update.sequence)
-      move->second.pending_sequence = 0;
+    if (move == settings.moves.end() || move->second.pending_sequence != update.sequence) continue;
+    move->second.pending_sequence = 0;
+    move->second.return_number = std::max(move->second.return_number, update.end_sequence);
   }
   transition.head.has_pending_moves = std::ranges::any_of(
       settings.moves, [](const auto& entry) { return entry.second.pending_sequence != 0; });
@@ -179,8 +214,18 @@ std::vector<BreakoutUpdate> ListPendingUpdates(const CallId& call_id, const Call
   std::vector<BreakoutUpdate> updates;
   if (!record.head.has_pending_moves) return updates;
   for (const auto& [identity, move] : record.settings.moves) {
-    if (move.pending_sequence != 0 && IsBreakoutOf(move.destination, call_id))
-      updates.push_back(CreateUpdate(record.settings, identity, move));
+    if (move.pending_sequence == 0 || !IsBreakoutOf(move.destination, call_id)) continue;
+    BreakoutUpdate update = updates.emplace_back(CreateUpdate(record.settings, identity, move));
+    // Its earlier breakouts recall nobody. Their update is the older one, in case its path leads there too.
+    update.move_number = 0;
+    update.is_recall = false;
+    --update.sequence;
+    for (const auto& [breakout_id, expiry_time] : record.settings.breakout_expiry_times) {
+      if (breakout_id == move.destination || (move.breakout_filter & GetFilterBit(breakout_id)) == 0)
+        continue;
+      updates.push_back(update);
+      updates.back().breakout_id = breakout_id;
+    }
   }
   return updates;
 }

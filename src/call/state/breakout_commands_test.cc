@@ -1,5 +1,6 @@
 #include "call/state/breakout_commands.h"
 
+#include "call/protocol/pin_identity.h"
 #include "call/state/call_state_test_support.h"
 
 namespace ronde {
@@ -101,7 +102,7 @@ TEST_F(BreakoutCommandsTest, RemovalReachesAnIdentityAfterItsForwardingHasExpire
   EXPECT_EQ(calls_[kMain].settings.removals.at("gus").credentials.expiry_time, token_expiry_time);
 }
 
-TEST_F(BreakoutCommandsTest, MainCallRefusesARelayedGrantOfAModeratorThatItHasDemoted) {
+TEST_F(BreakoutCommandsTest, MainCallIgnoresARelayedGrantOfAModeratorThatItHasDemoted) {
   ASSERT_TRUE(MoveToBreakout("mallory"));
   const ChangeSettings grant{.action = kUpdateParticipant,
                              .identity = "mallory",
@@ -110,7 +111,23 @@ TEST_F(BreakoutCommandsTest, MainCallRefusesARelayedGrantOfAModeratorThatItHasDe
                              .moderator_identity = "mallory"};
   EXPECT_TRUE(ApplyChange(kMain, grant));
   SetModerator("mallory", false);
-  EXPECT_EQ(ApplyChange(kMain, grant).GetError().code, ErrorCode::kPermissionDenied);
+  EXPECT_TRUE(ApplyChange(kMain, grant));
+  EXPECT_FALSE(calls_[kMain].settings.GetAccess({.identity = "mallory"}).Allows(Permission::kModerator));
+}
+
+TEST_F(BreakoutCommandsTest, RemovalOfAMovedRoomRefusesOnlyItsOwnPin) {
+  const auto join_with_pin = [&](uint64_t id, uint64_t pin_hash) {
+    JoinCall join = CreateJoin(id, FormatPinIdentity(ParticipantId{id}));
+    join.credentials.pin_hashes = {pin_hash};
+    return ExecuteCommand(kMain, {join})->eviction;
+  };
+  ASSERT_FALSE(join_with_pin(1, 100));
+  ASSERT_FALSE(join_with_pin(2, 200));
+  const std::string identity = FormatPinIdentity(ParticipantId{1});
+  ASSERT_TRUE(MoveToBreakout(identity));
+  ASSERT_TRUE(ApplyChange(kMain, {.action = kRemove, .identity = identity}));
+  EXPECT_EQ(join_with_pin(3, 100), DepartureReason::kRemoved);
+  EXPECT_FALSE(join_with_pin(4, 200));
 }
 
 TEST_F(BreakoutCommandsTest, RecalledIdentityIsMovedAgainOnlyAfterTheConfirmation) {

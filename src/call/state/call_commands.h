@@ -124,7 +124,9 @@ struct ChangeSettings {
   // requested it, unless that is empty.
   bool is_relayed = false;
   std::string moderator_identity;
-  CallId call_id;  // Set by the controller.
+  CallId relay_source_id;        // That breakout.
+  bool was_in_breakout = false;  // Its `CommandResult::was_connected`.
+  CallId call_id;                // Set by the controller.
 
   // Whether it can end the call's meeting.
   bool IsEnd() const {
@@ -139,7 +141,7 @@ struct ChangeSettings {
   }
   RONDE_SERIALIZE(action, identity, ttl, kind, is_muted, layout, moderator_id, entry_policy, access,
                   destinations, pinned_identities, keeps_layout, destination_sequences, return_numbers,
-                  breakout_updates, is_relayed, moderator_identity)
+                  breakout_updates, is_relayed, moderator_identity, relay_source_id, was_in_breakout)
 };
 
 // Clears the settings if they have expired.

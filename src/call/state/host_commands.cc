@@ -28,6 +28,8 @@ size_t GetHostControlSize(const CallSettings& settings) {
   size_t size = 0;
   for (const auto& [identity, entry] : settings.overrides)
     size += kOverrideOverhead + identity.size() + (entry.metadata ? entry.metadata->size() : 0);
+  for (const auto& [call_id, expiry_time] : settings.breakout_expiry_times)
+    size += kOverrideOverhead + call_id.size();
   for (const auto& [identity, move] : settings.moves)
     size += kMoveOverhead + identity.size() + move.destination.size();
   return size;
@@ -130,6 +132,10 @@ Status MoveParticipants(Transition& transition, const ChangeSettings& command, C
                                move.destination)};
     }
     StoreMove(transition, identity, destination, command.destination_sequences.at(destination), settings);
+    const SessionRecord* session = transition.record.FindSession(identity);
+    move.is_visitor =
+        IsBreakout(command.call_id) && (session == nullptr || session->timeout || session->move_number != 0);
+    if (IsBreakoutOf(destination, command.call_id)) RecordBreakout(transition, destination, move, settings);
   }
   return kOk;
 }
@@ -150,6 +156,10 @@ void StoreMove(Transition& transition, const std::string& identity, const CallId
   move.has_returned = false;
   move.permissions = {};
   move.recall_time.reset();
+  move.is_visitor = false;
+  if (session != nullptr)
+    move.credentials =
+        session->credentials.pin_hashes.empty() ? std::nullopt : std::optional(session->credentials);
   const bool is_waiting =
       settings.GetAccess(session != nullptr ? session->ToParticipant() : Participant{.identity = identity})
           .is_waiting;
@@ -162,7 +172,7 @@ void StoreMove(Transition& transition, const std::string& identity, const CallId
 void EndHostControls(CallSettings& settings) {
   for (const auto& [identity, entry] : std::exchange(settings.overrides, {})) {
     if (const auto move = settings.moves.find(identity); move != settings.moves.end())
-      move->second.permissions.AppendChange(entry.permissions);
+      move->second.permissions.AppendChange(move->second.SelectCarriedChange(entry, entry.permissions));
   }
   settings.entry_policy.is_locked = false;
 }
@@ -173,6 +183,8 @@ Status LimitHostControls(const Transition& transition, CallSettings& settings) {
     const bool is_retained = move.IsOutstanding() && IsBreakout(move.destination);
     return move.expiry_time + (is_retained ? kBreakoutMoveRetention : 0s) <= transition.now;
   });
+  std::erase_if(settings.breakout_expiry_times,
+                [&](const auto& entry) { return entry.second <= transition.now; });
   const size_t size = GetHostControlSize(settings);
   // Returns from a move add overrides, which cannot be refused.
   if (size <= kMaxHostControlSize || size <= GetHostControlSize(transition.record.settings)) return kOk;

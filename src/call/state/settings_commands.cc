@@ -50,6 +50,10 @@ Removal CreateRemoval(Transition& transition, const std::string& identity) {
   const uint64_t sequence = transition.TakeSequence();
   if (const SessionRecord* session = transition.record.FindSession(identity))
     return {sequence, session->credentials};
+  const std::map<std::string, Move>& moves = transition.record.settings.moves;
+  if (const auto move = moves.find(identity);
+      move != moves.end() && move->second.credentials && move->second.IsOutstanding())
+    return {sequence, *move->second.credentials};
   const JoinCredentials& all = transition.head.credentials;
   if (!ParsePinIdentity(identity)) return {sequence, {all.expiry_time}};
   return {sequence, {.pin_expiry_time = all.pin_expiry_time}, static_cast<uint32_t>(all.pin_hashes.size())};

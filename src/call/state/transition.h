@@ -97,6 +97,9 @@ void StoreSettings(Transition& transition, CallSettings settings);
 // breakout_commands.cc. These change `settings`, a copy of the record's.
 // Returns the part of a relayed `command` that the main call owns, or nothing.
 Result<std::optional<ChangeSettings>> FilterRelayedChange(const CallRecord& record, ChangeSettings command);
+// Makes later changes of the identity of `move` reach `breakout_id` too.
+void RecordBreakout(const Transition& transition, const CallId& breakout_id, Move& move,
+                    CallSettings& settings);
 // Call after each change.
 void MarkPendingMoves(Transition& transition, const ChangeSettings& command, CallSettings& settings);
 void UpdateBreakout(Transition& transition, const ChangeSettings& command, CallSettings& settings);

@@ -132,6 +132,8 @@ Task<Status> BreakoutUpdater::PropagateChange(CallId call_id, ChangeSettings cha
   if (IsBreakout(call_id) && IsOwnedByMainCall(change)) {
     RelatedChangeRequest request{CallId(GetMainCallId(call_id)), change, request_id};
     request.change.is_relayed = true;
+    request.change.relay_source_id = call_id;
+    request.change.was_in_breakout = response.result.was_connected;
     request.change.moderator_id.reset();
     request.change.moderator_identity = response.result.moderator_identity;
     const Result<Updates> relayed = co_await SendToHome(request, /*may_create=*/false);
@@ -167,15 +169,15 @@ Task<Result<BreakoutUpdater::Updates>> BreakoutUpdater::RunChange(CallId call_id
   co_return change.is_relayed ? Updates() : response->breakout_updates;
 }
 
-// Each round follows one further move of each identity, and no breakout is left twice.
+// Each round follows one further move of each identity, and no update leaves a breakout twice.
 Task<std::map<std::string, Error>> BreakoutUpdater::DeliverUpdates(CallId call_id, Updates updates) {
   std::map<std::string, Error> errors;
-  std::set<std::pair<std::string, CallId>> visits;
+  std::set<std::pair<uint64_t, CallId>> visits;
   for (Updates round = updates; !round.empty();) {
     std::vector<RelatedChangeRequest> requests;
     std::ranges::stable_sort(round, {}, &BreakoutUpdate::breakout_id);
     for (BreakoutUpdate& update : std::exchange(round, {})) {
-      update.is_last = !visits.emplace(update.identity, update.breakout_id).second;
+      update.is_last = !visits.emplace(update.sequence, update.breakout_id).second;
       if (requests.empty() || requests.back().call_id != update.breakout_id ||
           requests.back().change.breakout_updates.size() == kMaxMovesPerCommand)
         requests.push_back(

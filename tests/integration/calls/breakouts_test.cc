@@ -142,6 +142,66 @@ TEST_F(BreakoutsTest, EndOfTheMainCallStopsTheRecordingOfABreakout) {
       "call_ended");
 }
 
+TEST_F(BreakoutsTest, PreparedModeratorHasNoPowerInTheMainCall) {
+  ScriptedParticipant& host = JoinAs(Role::kModerator, "host", 0);
+  ScriptedParticipant& mia = Join("mia", 1);
+  Patch(kFirst, "mia", R"({"is_moderator": true})");
+  for (const char* identity : {"host", "mia"}) Move(identity, kMain, kFirst);
+  Move("host", kMain, kMain);
+  EXPECT_EQ(SendAndWait(mia, {{"type", "moderate"}, {"action", "remove"}, {"identity", "host"}}), "done");
+  EXPECT_TRUE(host.IsInCall());
+  Move("mia", kFirst, kMain);
+  EXPECT_FALSE(IsModerator(mia));
+
+  Move("mia", kMain, kSecond);
+  Move("mia", kMain, kMain);
+  Patch(kMain, "mia", R"({"is_moderator": false})");
+  Move("mia", kMain, kFirst);
+  EXPECT_THAT(ListCalls("mia"), ElementsAre(kFirst));
+  EXPECT_FALSE(IsModerator(mia));
+}
+
+TEST_F(BreakoutsTest, GrantOfAModeratorThatTheMainCallHasDemotedHoldsOnlyInTheBreakout) {
+  ScriptedParticipant& mia = Join("mia", 1);
+  ScriptedParticipant& vera = Join("vera", 2);
+  Patch(kMain, "mia", R"({"is_moderator": false})");
+  Patch(kFirst, "mia", R"({"is_moderator": true})");
+  for (const char* identity : {"mia", "vera"}) Move(identity, kMain, kFirst);
+  EXPECT_EQ(SendAndWait(mia, {{"type", "moderate"},
+                              {"action", "update_participant"},
+                              {"identity", "vera"},
+                              {"body", {{"is_moderator", true}}}}),
+            "done");
+  EXPECT_TRUE(IsModerator(vera));
+  Move("vera", kMain, kMain);
+  EXPECT_FALSE(IsModerator(vera));
+}
+
+TEST_F(BreakoutsTest, EndAndReadmissionReachTheBreakoutOfAnEarlierRound) {
+  Join("gus", 1);
+  Move("gus", kMain, kFirst);
+  ScriptedRoom& room = DialRoom(2, kFirst);
+  Move("gus", kMain, kMain);
+  Move("gus", kMain, kSecond);
+  Post(kFirst, "/participants/gus/remove");
+  Post(kMain, "/participants/gus/readmit");
+  EXPECT_THAT(RequestJson("GET", "/v1/calls/" + kFirst).at("removed_identities").as_array(), IsEmpty());
+  Post(kMain, "/end");
+  world_.RunFor(1s);
+  EXPECT_EQ(room.CountRequests("BYE"), 1);
+}
+
+TEST_F(BreakoutsTest, ChangeOfAnIdentityOfTheLastMeetingEndsNoBreakoutOfThisOne) {
+  Move("absent", kMain, kFirst);
+  Post(kMain, "/end");
+  RequestJson("POST", "/v1/calls", R"({"call_id": "call"})");
+  Join("gus", 1);
+  Move("gus", kMain, kSecond);
+  for (const char* action : {"remove", "readmit"})
+    Post(kSecond, fmt::format("/participants/absent/{}", action));
+  EXPECT_THAT(ListCalls("gus"), ElementsAre(kSecond));
+}
+
 TEST_F(BreakoutsTest, ChangeOfABreakoutWithoutAMoveLeavesTheMainCallAlone) {
   ScriptedParticipant& eve = Join("eve", 1);
   Patch(kFirst, "eve", R"({"is_moderator": true})");
