@@ -63,6 +63,7 @@ void ReceiveSlot::ApplyDecision(const std::optional<DeliveryDecision>& decision,
     switcher_->SetPrefetchedState({reinterpret_cast<const std::byte*>(&decision_ + 1),
                                    reinterpret_cast<const std::byte*>(&clock_ + 1)});
     switcher_->SetRateObserver(client_.on_rate_changed);
+    switcher_->SetAdmissionTime(client_.admission_time);
     if (source_ == kCompositeSource)
       switcher_->SetKeyframeFilter(std::bind_front(&ReceiveSlot::AdmitCompositeKeyframe, this));
     RefreshPosition();

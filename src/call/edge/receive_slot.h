@@ -41,6 +41,8 @@ class ReceiveSlot {
     Timestamp min_publish_time = Timestamp::min();
     // Keyframes that arrived before this are not replayed. During a handover it lies in the future.
     std::optional<Timestamp> min_replay_time;
+    // Since when the client may receive video. See `StreamSwitcher::SetAdmissionTime`.
+    Timestamp admission_time = Timestamp::min();
 
     // See `StreamSwitcher::SetTarget`.
     size_t* replay_allowance = nullptr;

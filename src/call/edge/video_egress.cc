@@ -140,6 +140,14 @@ VideoEgress::~VideoEgress() {
   for (const ReceiveSlot& slot : slots_) ReportDecisionChange(slot.GetDecision(), std::nullopt);
 }
 
+void VideoEgress::SetBlocked(bool is_blocked) {
+  if (!std::exchange(is_blocked_, is_blocked) || is_blocked) return;
+  client_.admission_time = context_.scheduler.GetNow();
+  // A client that continues an earlier connection has a limit already, and was admitted before it.
+  if (!client_.min_replay_time && client_.min_publish_time == Timestamp::min())
+    client_.min_replay_time = client_.admission_time;
+}
+
 void VideoEgress::SetView(View view) {
   view_ = std::move(view);
   link_.slides = view_.slides;
@@ -275,8 +283,11 @@ void VideoEgress::PrefetchStreams(std::span<const SubscriptionRequest> requests,
     }
     const bool is_small_view = is_transcoded || full_plan.allocated_rate <= link_.budget;
     const bool allows_long_replay = call_.GetReplayAllowance() >= KeyframeCache::kMaxFrameCount;
-    const TimeDelta max_age = allows_long_replay ? kMaxPrefetchedKeyframeAge : kMaxShortReplayKeyframeAge;
-    prefetcher_.AddStream(option->location, is_small_view ? kMaxSmallViewKeyframeAge : max_age);
+    TimeDelta max_age = allows_long_replay ? kMaxPrefetchedKeyframeAge : kMaxShortReplayKeyframeAge;
+    if (is_small_view) max_age = kMaxSmallViewKeyframeAge;
+    if (client_.min_replay_time == client_.admission_time)
+      max_age = std::min(max_age, client_.GetMaxReplayAge(context_.scheduler.GetNow()));
+    prefetcher_.AddStream(option->location, max_age);
   }
 }
 

@@ -33,8 +33,8 @@ class VideoEgress {
   // For a connection that moves to another call. Call `ContinueStreams` before `SetView`.
   std::vector<ReceiveSlot::StreamState> ListStreamStates() const;
   void ContinueStreams(std::span<const ReceiveSlot::StreamState> states);
-  // While it is blocked, the view selects no source.
-  void SetBlocked(bool is_blocked) { is_blocked_ = is_blocked; }
+  // While it is blocked, the view selects no source. Afterwards the client gets no video from that time.
+  void SetBlocked(bool is_blocked);
   // Only frames after `positions` are sent from now on.
   void AdvancePositions(const SourcePositions& positions);
   // See `ShownTiles::SetPreviousComposite`.

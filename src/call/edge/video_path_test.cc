@@ -243,6 +243,33 @@ struct InlineWorkerPool : WorkerPool {
   TimeDelta GetCpuTime() const override { return {}; }
 };
 
+TEST_F(VideoPathTest, SendsOnlyTheCurrentSlideToAViewerWhoWasAdmittedLater) {
+  StartSender(SourceKind::kScreen);
+  InlineWorkerPool worker_pool;
+  contexts_[0].codec_pool = &worker_pool;
+  ImageEncoder encoder(Codec::kVp8, {720, 720, 5, 1, DataRate::FromKbps(720)});
+  for (const uint8_t luma : {40, 80, 120}) {
+    const Image image(720, 720);
+    FillImage(image.GetView(), {luma});
+    Frame frame = *encoder.EncodeImage(image.GetView(), {}, false);
+    frame.epoch = Epoch{1};
+    frame.position = {1, CaptureTime(world_.GetNow().time_since_epoch())};
+    for (int index = 0; index < kMaxSimulcastLayers; ++index)
+      ingress_->HandleFrame(index, std::make_shared<Frame>(frame), world_.GetNow());
+    world_.RunFor(4s);
+  }
+  for (const size_t node_index : {0, 1}) {
+    Viewer& viewer = viewers_.emplace_back(contexts_[node_index], 720);
+    viewer.client.admission_time = contexts_[node_index].scheduler.GetNow();
+    ApplyPolicy(viewer);
+    world_.RunFor(8s);
+    ASSERT_EQ(viewer.connection.sent_frames.size(), 1);
+    const Result<ImagePointer> image =
+        CreateVp8Decoder()->DecodeFrame(viewer.connection.sent_frames[0].frame->payload);
+    EXPECT_NEAR((*image)->GetView().GetPixel(99, 99).y, 120, 10);
+  }
+}
+
 TEST_F(VideoPathTest, SendsAStillPictureToAViewerWhoReturnsToAStaticScreen) {
   StartSender(SourceKind::kScreen);
   InlineWorkerPool worker_pool;

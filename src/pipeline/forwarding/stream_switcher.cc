@@ -163,11 +163,20 @@ bool StreamSwitcher::IsAfterLastPosition(FramePosition position, TimeDelta margi
   return !last_position_ || position > AddMargin(*last_position_, margin);
 }
 
+// A replay's `publish_time` is in the past, unless the cluster clock has stepped back.
+bool StreamSwitcher::PrecedesAdmission(const Frame& keyframe) const {
+  if (!keyframe.is_outdated || admission_time_ == Timestamp::min()) return false;
+  const WallTime wall_time = scheduler_.GetWallTime();
+  const TimeDelta age = wall_time - keyframe.publish_time.value_or(wall_time);
+  return age <= 0us || scheduler_.GetNow() - age < admission_time_;
+}
+
 // The age is measured on the cluster clock, so that a step of that clock affects only the frames in flight.
 bool StreamSwitcher::CanStartAt(const Frame& keyframe) const {
   const WallTime wall_time = scheduler_.GetWallTime();
   const TimeDelta age = wall_time - keyframe.publish_time.value_or(wall_time);
   if (age < -kMaxPublishTimeLead && min_publish_time_ != Timestamp::min()) return false;
+  if (PrecedesAdmission(keyframe)) return false;
   return decodability_.CanStartAt(keyframe) && IsAfterLastPosition(keyframe.position, kSamePictureMargin) &&
          scheduler_.GetNow() - age >= min_publish_time_;
 }
@@ -175,6 +184,9 @@ bool StreamSwitcher::CanStartAt(const Frame& keyframe) const {
 void StreamSwitcher::HandleFrame(StreamId stream_id, const FramePointer& frame) {
   // Asking for a keyframe would only cause the next replay.
   if (frame->is_replayed && !IsAfterLastPosition(frame->position, {})) return;
+  // Likewise. A still picture follows the replay.
+  if (frame->is_keyframe) skips_replay_ = PrecedesAdmission(*frame);
+  if (skips_replay_ && frame->is_replayed) return;
   // The current stream already shows that picture, and its next frame would not be decodable after it.
   if (IsStillPicture(*frame) && current_ && decodability_.HasReference() && !needs_repetition_) return;
   pending_ && pending_->target.location.stream_id == stream_id ? HandlePendingFrame(frame)

@@ -65,6 +65,8 @@ class StreamSwitcher {
   void AdvancePosition(FramePosition position);
   // For a consumer that may have received, by another path, any frame that was published before `time`.
   void SetMinPublishTime(Timestamp time) { min_publish_time_ = time; }
+  // No stream starts with a replay of earlier pictures whose keyframe was published before `time`.
+  void SetAdmissionTime(Timestamp time) { admission_time_ = time; }
   std::optional<FramePosition> GetLastPosition() const { return last_position_; }
   SourceState GetSourceState() const;
   // False unless `stream_id` is the current or the target stream. The observer applies to later targets.
@@ -89,6 +91,7 @@ class StreamSwitcher {
   void DeliverDecodableFrame(const FramePointer& frame);
   // Delivers the held frames of the pictures before `end_position`, or all.
   void ReleaseHeldFrames(std::optional<FramePosition> end_position = {});
+  bool PrecedesAdmission(const Frame& keyframe) const;
   bool CanStartAt(const Frame& keyframe) const;
   bool IsAfterLastPosition(FramePosition position, TimeDelta margin) const;
 
@@ -115,7 +118,9 @@ class StreamSwitcher {
   Epoch last_epoch_{};     // Of the last frame that was delivered.
   bool is_decoder_ = false;
   bool needs_repetition_ = false;
+  bool skips_replay_ = false;  // The last keyframe satisfied `PrecedesAdmission`.
   TimeDelta replay_shift_{};
+  Timestamp admission_time_ = Timestamp::min();
   Timer hold_timer_;
   std::function<void()> rate_observer_;
   std::span<const std::byte> prefetched_state_ = std::as_bytes(std::span(this, 1));

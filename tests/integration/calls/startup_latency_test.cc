@@ -25,6 +25,23 @@ TEST(StartupLatencyTest, PhoneKeyframeIsRequestedAtSpeechOnset) {
   EXPECT_LT(analysis.findings.switch_latency.histogram.GetPercentile(0.5), 700ms);
 }
 
+// Most joiners arrive while the keyframe of an earlier one is still cached.
+TEST(StartupLatencyTest, JoinerGetsNoVideoFromBeforeItsJoin) {
+  constexpr TimeDelta kMaxUplinkDelay = 100ms;
+  const std::string text =
+      "name = 'test'\nduration_s = 10\nwarmup_s = 4\n[cluster]\nnodes = 3\n[[calls]]\nname = 'call'\n"
+      "members = { browser = 9 }\njoin_spread_s = 3";
+  const auto history = RunSimulation(*CreateRunPlan(*ParseWorkload(text, "test.toml", {1})));
+  size_t frame_count = 0;
+  for (const ClientHistory& client : history->clients) {
+    for (const ReceivedFrameRecord& frame : client.received_frames) {
+      ++frame_count;
+      ASSERT_GT(frame.capture_time + kMaxUplinkDelay, client.connections.at(0).join_send_time.value());
+    }
+  }
+  EXPECT_GT(frame_count, 1000);
+}
+
 TEST(StartupLatencyTest, LowRateScreenLayerServesPhoneWithoutEncoder) {
   const RunAnalysis analysis = SimulateCall(
       "members = { browser = 2, phone = 1 }\njoin_spread_s = 1\nscreen_share = 1.0\nscreen_layers = 2");
