@@ -133,12 +133,11 @@ TEST_F(OverloadTest, AdmittedViewersStayServedWhileANodeIsDown) {
   bool has_admitted_all = false;
   for (; seed_ <= 16 && is_promise_kept; ++seed_) {
     Simulate(22, 18, "node_link_mbps = 26");
-    // A history with refusals does not count, so a lower admission limit cannot end the issue.
-    if (GetFigure("/admission/clients_refused") > 0) continue;
-    has_admitted_all = true;
+    has_admitted_all |= GetFigure("/admission/clients_refused") == 0;
     is_promise_kept = GetFigure("/admitted_served_share") >= 0.999;
   }
-  ASSERT_TRUE(has_admitted_all);
+  // Any history can show the issue. Only one without refusals can end it, so a lower admission limit cannot.
+  ASSERT_TRUE(has_admitted_all || !is_promise_kept);
   ExpectKnownIssue("DOC-1", is_promise_kept);
 }
 
