@@ -83,7 +83,7 @@ void SendCallerRequest(const RoomContext& context, SipMessage request, const Sip
   auto handle_response = [&context, request, next_hop, on_response = std::move(on_response),
                           edit_repetition = std::move(edit_repetition)](const SipMessage& response) mutable {
     if ((response.status != 401 && response.status != 407) ||
-        !context.network.dial_policy.AuthorizeRequest(request, response))
+        !context.network.dial_policy.AuthorizeRequest(request, response, next_hop.address))
       return on_response(response);
     ++request.sequence_number;
     if (edit_repetition) edit_repetition(request);

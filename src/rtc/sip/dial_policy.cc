@@ -24,7 +24,8 @@ Result<SipPeer> DialPolicy::SelectNextHop(const DialTarget& target,
   return *peer;
 }
 
-Status DialPolicy::AuthorizeRequest(SipMessage& request, const SipMessage& response) const {
+Status DialPolicy::AuthorizeRequest(SipMessage& request, const SipMessage& response,
+                                    const SocketAddress& peer) const {
   const std::string_view header = response.status == 407 ? "Proxy-Authorization" : "Authorization";
   std::string cause = "the response has no digest challenge";
   // The peer lists its preferred algorithm first (RFC 8760, section 2.3).
@@ -33,6 +34,14 @@ Status DialPolicy::AuthorizeRequest(SipMessage& request, const SipMessage& respo
       cause = fmt::format("the peer asks for credentials of realm={:?}, which is not sip_dial_realm",
                           challenge["realm"].substr(0, 64));
       continue;
+    }
+    if (!(proxy && proxy->address.ip == peer.ip) &&
+        std::ranges::none_of(authorized_peers,
+                             [&](const IpNetwork& trunk) { return trunk.Contains(peer); })) {
+      return Error{ErrorCode::kPermissionDenied,
+                   fmt::format("the peer at address={} asks for the credentials of sip_dial_realm, but is "
+                               "neither sip_outbound_proxy nor in sip_trunk_addresses",
+                               peer.FormatIp())};
     }
     if (!request.FindHeader(header).empty() && !EqualsIgnoringCase(challenge["stale"], "true"))
       return Error{ErrorCode::kPermissionDenied, "the peer has refused sip_dial_username and its password"};

@@ -13,13 +13,15 @@ struct DialPolicy {
   // Only a challenge of this realm is answered, because a callee could guess the password from a digest.
   std::string realm;
   SipCredentials credentials;
+  // Besides `proxy`, only these get a digest, because any callee can name the realm.
+  std::vector<IpNetwork> authorized_peers;
 
   // Returns where the INVITE goes. Fails with kPermissionDenied if `destinations` lacks the target, and with
   // kInvalidArgument if `listeners` cannot reach it.
   Result<SipPeer> SelectNextHop(const DialTarget& target, const SipTransport::Listeners& listeners) const;
   // Adds the answer to the challenge of a 401 or 407 to `request`. Fails if there is no challenge that the
-  // credentials can answer, or if `request` had answered it already.
-  Status AuthorizeRequest(SipMessage& request, const SipMessage& response) const;
+  // credentials can answer, if `request` had answered it already, or if `peer` is no trunk.
+  Status AuthorizeRequest(SipMessage& request, const SipMessage& response, const SocketAddress& peer) const;
 };
 
 }  // namespace ronde

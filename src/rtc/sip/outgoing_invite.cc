@@ -66,7 +66,7 @@ void OutgoingInvite::HandleResponse(const SipMessage& response) {
   if (is_cancelled_ || invite_.sequence_number >= kMaxInviteCount || !callbacks_.may_send())
     return callbacks_.on_failed(failure);
   if (status == 401 || status == 407) {
-    const Status authorized = policy_.AuthorizeRequest(invite_, response);
+    const Status authorized = policy_.AuthorizeRequest(invite_, response, next_hop_.address);
     if (authorized) return SendInvite();
     failure.reason = authorized.GetError().message;
   } else if (status == 422 && response.min_session_seconds > invite_.min_session_seconds) {

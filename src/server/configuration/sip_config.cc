@@ -119,6 +119,7 @@ std::optional<SipConfig> ReadSipConfig(TomlReader& reader, const NetworkConfig& 
     network ? config.trunks.push_back(*network)
             : reader.ReportError("sip_trunk_addresses", network.GetError().message);
   }
+  config.dial_policy.authorized_peers = config.trunks;
   config.prompts = ReadPrompts(reader, directory);
   return config;
 }

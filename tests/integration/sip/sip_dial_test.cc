@@ -199,7 +199,7 @@ TEST_F(SipDialTest, FollowsARedirectOnlyToAListedDestination) {
   WaitForState("answered");
 }
 
-TEST_F(SipDialTest, AnswersOnlyAChallengeOfItsRealmAndOnlyOnce) {
+TEST_F(SipDialTest, AnswersOnlyAChallengeOfItsRealmFromATrunkAndOnlyOnce) {
   ChangePolicy([](DialPolicy& policy) {
     policy.realm = "trunk";
     policy.credentials = {"ronde", "secret"};
@@ -216,10 +216,15 @@ TEST_F(SipDialTest, AnswersOnlyAChallengeOfItsRealmAndOnlyOnce) {
   EXPECT_EQ(CountCalls(), 1);
   StartRinging();
   send_challenge("trunk");
+  EXPECT_THAT(json::serialize(WaitForState("failed").at("reason")), HasSubstr("nor in sip_trunk_addresses"));
+  EXPECT_EQ(CountCalls(), 2);
+  ChangePolicy([&](DialPolicy& policy) { policy.authorized_peers = {{room_.host.GetAddress(0)}}; });
+  StartRinging();
+  send_challenge("trunk");
   EXPECT_EQ(room_.requests.back().digests.at(0).at("username"), "ronde");
   send_challenge("trunk");
   EXPECT_THAT(json::serialize(WaitForState("failed").at("reason")), HasSubstr("refused sip_dial_username"));
-  EXPECT_EQ(CountCalls(), 3);
+  EXPECT_EQ(CountCalls(), 4);
 }
 
 TEST_F(SipDialTest, ReportsADestinationThatDoesNotRespond) {

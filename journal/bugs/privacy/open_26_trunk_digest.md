@@ -1,0 +1,14 @@
+# OPEN-26: a callee that named the trunk's realm got a digest of its password
+
+Found by a model tester who read the manual.
+
+**Cause.** The realm was the only condition for an answer, and the trunk's own challenges reveal it.
+
+**Fix.** The next hop must be `sip_outbound_proxy`, or in `sip_trunk_addresses`. That covers a redirect, and a BYE or re-INVITE that bypasses the proxy.
+
+**Test.** `SipDialTest.AnswersOnlyAChallengeOfItsRealmFromATrunkAndOnlyOnce`.
+
+**Cost.** An operator who dials a trunk without a proxy must list it.
+
+**Open.** A proxy relays a callee's 401 or 407 unchanged (RFC 3261, section 22.3), and trunks use both codes themselves, so the node cannot tell who asks:
+`DialPolicyKnownIssueTest.CalleeBehindTheProxyGetsNoDigest`. The destination lists that all tenants share, and DNS in stream patterns, were not worked on.
