@@ -8,4 +8,4 @@ Found by a model tester, on real processes.
 
 **Test.** `CellCredentialsTest.NodeWithoutTheCellSettingJoinsItsCell`.
 
-**Cost.** One more read of etcd at each start of a node without `cell`.
+**Cost.** One more key in a node's first read. A read of its own at first delayed each start, and changed every simulated history. Under that history, `congestion_during_held_reference.toml` had two late tiles without a flag, which is a fault of `TransitWindow` that is not traced.

@@ -8,4 +8,4 @@ Found by a model tester who read the code.
 
 **Test.** `StartupLatencyTest.JoinerGetsNoVideoFromBeforeItsJoin` and `VideoPathTest.SendsOnlyTheCurrentSlideToAViewerWhoWasAdmittedLater`.
 
-**Cost.** A joiner can wait for a sender's keyframe limit, where it used the previous joiner's keyframe. A static screen that ignores keyframe requests, and has no still picture because it exceeds 4096 x 2304 pixels, reaches a late viewer only with its next keyframe.
+**Cost.** A joiner can wait for a sender's keyframe limit, where it used the previous joiner's keyframe. In one simulated run each of `peak_mix.toml --load 0.2`, `join_ms` rose from 244 / 708 to 322 / 1,084 (p50 / p99), and keyframe requests from 280 to 393. The two binaries also differ in other commits. A static screen that ignores keyframe requests, and has no still picture because it exceeds 4096 x 2304 pixels, reaches a late viewer only with its next keyframe.

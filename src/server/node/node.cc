@@ -70,6 +70,7 @@ void Node::StartUpgrade() {
 
 void Node::LoadCellTable() {
   if (!config_.cell_name.empty()) return FollowCellTable(config_.cell_name);
+  if (!upgrade_->HasCellTable()) return StartIncarnation();
   cell_lookup_ = std::make_unique<TaskSet>(environment_.scheduler);
   cell_lookup_->AddTask(LookUpCellName(environment_.scheduler, membership_agent_->GetMetadataStore(),
                                        config_.monitor_addresses),

@@ -103,7 +103,7 @@ class Node : public HttpService {
   std::unique_ptr<MetadataStore> metadata_store_;
   std::unique_ptr<MembershipAgent> membership_agent_;
   CellTable cell_table_;
-  std::unique_ptr<TaskSet> cell_lookup_;                    // Null with `cell_name`.
+  std::unique_ptr<TaskSet> cell_lookup_;                    // Only in a cell, without `cell_name`.
   std::unique_ptr<CellTableFollower> cell_table_follower_;  // Null unless the cluster is a cell.
   // Null until the node is registered, and the data of earlier releases is migrated.
   std::unique_ptr<NodeIncarnation> incarnation_;

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/cells/directory_keys.h"
 #include "cluster/membership/known_node.h"
 #include "server/upgrade/call_migration.h"
 #include "server/upgrade/event_migration.h"
@@ -258,7 +259,7 @@ Task<Upgrade::Need> Upgrade::FindNeed() {
   Timer listing_timer(environment_.scheduler,
                       [callback = listings.CreateCallback()]() mutable { callback(false); });
   listing_timer.StartAfter(kListingTimeout);
-  MetadataTransaction transaction{.reads = {{std::string(kStateKey)}}};
+  MetadataTransaction transaction{.reads = {{std::string(kStateKey)}, {std::string(kCellTableCopyKey)}}};
   for (const std::string_view prefix :
        {legacy::kSettingsPrefix, legacy::kActiveRecordingPrefix, std::string_view("recording-fences/")})
     transaction.reads.push_back({std::string(prefix), true, "", 1});
@@ -271,7 +272,8 @@ Task<Upgrade::Need> Upgrade::FindNeed() {
       continue;
     }
     const auto& reads = response->reads;
-    if (std::any_of(reads.begin() + 1, reads.end(), [](const auto& entries) { return !entries.empty(); }))
+    has_cell_table_ = !reads[1].empty();
+    if (std::any_of(reads.begin() + 2, reads.end(), [](const auto& entries) { return !entries.empty(); }))
       co_return Need::kUpgrade;
     if (!reads[0].empty()) co_return FindFinishTime(reads[0]) ? Need::kCleanup : Need::kUpgrade;
     const bool has_old_files = co_await listings.Receive();

@@ -27,6 +27,8 @@ class Upgrade {
   Upgrade(const RecordingEnvironment& environment, bool has_webhooks, std::function<void()> on_finished);
 
   bool IsInProgress() const { return recording_service_.has_value(); }
+  // Whether the node's first read after its registration has found a cell table. It saves a second read.
+  bool HasCellTable() const { return has_cell_table_; }
   // Only while the upgrade is in progress.
   RecordingService& GetRecordingService() { return *recording_service_; }
   // Call after `on_finished`. `recording_service` must outlive this object.
@@ -42,6 +44,7 @@ class Upgrade {
   const RecordingEnvironment environment_;
   const bool has_webhooks_;
   bool needs_cleanup_ = false;
+  bool has_cell_table_ = false;
   // The migration reads the nodes' segments, and may have more events than etcd can hold.
   std::optional<RecordingService> recording_service_;
   std::optional<WebhookService> webhook_service_;
