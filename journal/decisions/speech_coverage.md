@@ -49,6 +49,9 @@ It now covers scripted calls, whose clients reload, resume and stop during outag
 delivered speech, and the present code fails none. The causes of those six were not examined, so they do not show that random faults reach MEET-10; the integration tests do.
 It still skips up to 0.5 s before the first frame (OPEN-11), which 3 of 60 seeds with regions showed, and the last 0.1 to 0.5 s before a stop, which may be in transit.
 
+Of the new seeds 7001 to 7400, one fails this check and one `composite_deadline`. In seed 7107 the track lacks a speaker's last 0.3 s before the stop, 12 s after jitter on an uplink.
+By reading, that speech is placed late, and playback extends beyond a stop only for speech that ends over 0.5 s after it. The earlier check skipped that time. It is not fixed.
+
 ## What stays open
 
 - A participant resumes on an unlisted edge during an outage of etcd, others stay on the old edge, and every node of the call fails in that outage. The markers then start at the old edge's crash. Closing this means refusing resumes without etcd.
