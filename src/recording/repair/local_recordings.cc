@@ -2,8 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
+#include "recording/catalog/pacer.h"
+#include "recording/catalog/purge_time.h"
 #include "recording/model/record_merge.h"
 #include "recording/repair/record_copies.h"
+#include "recording/repair/record_copy_audit.h"
 #include "recording/repair/surplus_copies.h"
 
 namespace ronde {
@@ -11,6 +14,35 @@ namespace {
 
 // Bounds the memory that a stalled disk can hold. A later check writes a copy that was dropped.
 constexpr size_t kMaxPendingCopyCount = 1024;
+// Of all nodes together, for the daily check of old copies.
+constexpr int64_t kMaxClusterReadsPerSecond = 1000;
+
+// Returns those of `recording_ids` that the catalog proves deleted. A failed read proves nothing.
+Task<std::vector<RecordingId>> ListDeletedRecordings(RecordingContext& context,
+                                                     std::vector<RecordingId> recording_ids) {
+  std::vector<RecordingId> deleted_ids;
+  if (recording_ids.empty()) co_return deleted_ids;
+  const Result<WallTime> purge_time = co_await ReadPurgeTime(context.catalog);
+  if (!purge_time) co_return deleted_ids;
+  Pacer pacer(context.scheduler);
+  for (auto next = recording_ids.begin(); next != recording_ids.end();) {
+    const auto batch_size = std::min<ptrdiff_t>(RecordingCatalog::kMaxBatchSize, recording_ids.end() - next);
+    const std::vector<RecordingId> batch(next, next + batch_size);
+    next += batch_size;
+    const TimeDelta cost = TimeDelta(1s) * batch_size * std::ssize(context.membership.GetLiveNodes()) /
+                           kMaxClusterReadsPerSecond;
+    co_await pacer.WaitForTurn(cost, cost);
+    const std::vector<Result<StoredRecording>> records = co_await context.catalog.ReadRecordings(batch);
+    for (size_t index = 0; index < batch.size(); ++index) {
+      const Result<StoredRecording>& stored = records[index];
+      if (stored ? stored->record.deletion_time.has_value()
+                 : stored.GetError().code == ErrorCode::kNotFound &&
+                       GetCreationTime(batch[index]) <= *purge_time)
+        deleted_ids.push_back(batch[index]);
+    }
+  }
+  co_return deleted_ids;
+}
 
 }  // namespace
 
@@ -33,6 +65,7 @@ LocalRecordings::LocalRecordings(RepairContext& context, LedgerFiles& ledger_fil
           })),
       tasks_(context_.scheduler) {
   context_.catalog.SetReplicaNodeAssigner(std::bind_front(AssignRecordReplicaNodes, std::cref(context_)));
+  tasks_.AddTask(AuditRecordCopies(context_));
 }
 
 // The result also has a placeholder for each ledger of which the node has only the files. Without a copy, it
@@ -95,15 +128,23 @@ Task<Result<std::vector<RecordCopy>>> LocalRecordings::SweepRecordCopies() {
   Result<std::vector<RecordCopy>> copies = co_await ListCopiesWithoutLedgers(nullptr);
   if (!copies) co_return copies.GetError();
   std::vector<RecordCopy> outdated_copies;
+  std::vector<RecordingId> expired_ids;
+  // This node may have missed their deletion.
+  std::vector<RecordingId> unverified_ids;
   for (RecordCopy& copy : *copies) {
     copy_repair_.HandleRecord(copy.recording_id, copy.record);
     if (!has_swept_copies_) copy_repair_.VerifyCopies(copy.recording_id);
     if (copy.cluster_generation != context_.GetClusterGeneration()) {
       outdated_copies.push_back(std::move(copy));
     } else if (context_.scheduler.GetWallTime() - copy.write_time >= kMaxBackupAge) {
-      spdlog::info("event=recording_record_copy_removed recording_id={} reason=expired", copy.recording_id);
-      std::ignore = co_await record_files_.RemoveCopy(copy.recording_id);
+      (copy.record.deletion_time ? expired_ids : unverified_ids).push_back(copy.recording_id);
     }
+  }
+  const std::vector<RecordingId> deleted_ids = co_await ListDeletedRecordings(context_, unverified_ids);
+  expired_ids.insert(expired_ids.end(), deleted_ids.begin(), deleted_ids.end());
+  for (const RecordingId& recording_id : expired_ids) {
+    spdlog::info("event=recording_record_copy_removed recording_id={} reason=expired", recording_id);
+    std::ignore = co_await record_files_.RemoveCopy(recording_id);
   }
   has_swept_copies_ = true;
   co_return outdated_copies;

@@ -41,8 +41,8 @@ class LocalRecordings {
   LocalFiles GetLocalFiles(const RecordingId& recording_id) const {
     return {record_files_, ledger_files_, recording_id, ListLedgers(recording_id)};
   }
-  // Of the record copies without ledgers, it returns those that predate a restore, and removes the
-  // others once they are old.
+  // Of the record copies without ledgers, it returns those that predate a restore, and removes old
+  // ones of deleted recordings.
   Task<Result<std::vector<RecordCopy>>> SweepRecordCopies();
   // Stores a record that another node has written. Returns true if it calls for a check.
   bool HandleRecordChange(const StoredRecording& recording);

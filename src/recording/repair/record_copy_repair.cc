@@ -39,11 +39,12 @@ void RecordCopyRepair::VerifyCopies(const RecordingId& recording_id) {
   timer_.StartNoLaterThan(context_.scheduler.GetNow() + kPassDelay);
 }
 
-// False once every supported backup has the last change of `record`.
+// A restore without a backup needs the copies of each existing recording. Those of a tombstone are needed
+// until every supported backup has its last change.
 bool RecordCopyRepair::NeedsCopies(const RecordingRecord& record) const {
   if (!ListInvolvedNodes(record).empty()) return false;
-  if (!record.stop_time) return true;
-  WallTime change_time = record.deletion_time.value_or(*record.stop_time);
+  if (!record.deletion_time) return true;
+  WallTime change_time = *record.deletion_time;
   if (record.upload && record.upload->copy) change_time = std::max(change_time, record.upload->copy->time);
   return context_.scheduler.GetWallTime() - change_time < kMaxBackupAge;
 }
