@@ -7,6 +7,7 @@
 #include "call/state/apply_command.h"
 #include "call/state/call_keys.h"
 #include "call/state/event_routing.h"
+#include "call/state/meter_confirmation.h"
 #include "call/state/tenant_entrant.h"
 #include "cluster/cells/call_directory.h"
 #include "cluster/cells/directory_keys.h"
@@ -143,13 +144,32 @@ Task<Result<bool>> CallStore::RunAttempt() {
     const Status status = co_await ReadRecord();
     if (!status) co_return status.GetError();
   }
+  const Status outage_status = co_await DetectOutage();
+  if (!outage_status) co_return outage_status.GetError();
   const Reservation reservation = co_await ReserveCapacity();
   const std::optional<UsageMeter> previous_meter = committed_.head.meter;
   const Result<bool> needs_attempt = co_await CommitCommands(reservation);
   // A write of the meter ends the reservation, and after an unknown outcome one may still follow.
   if (reservation.id != 0 && committed_.head.meter == previous_meter && !needs_fence_)
     context_.tenants->ReleaseCapacity(call_id_, reservation.id);
+  if (context_.tenants != nullptr)
+    heartbeat_handle_ = committed_.head.meter ? context_.tenants->GetHeartbeat().AcquireHandle() : nullptr;
   co_return needs_attempt;
+}
+
+// A restore and the takeover of a cell have their own rules for the meter.
+Task<Status> CallStore::DetectOutage() {
+  outage_start_time_.reset();
+  const CallHead& head = committed_.head;
+  if (context_.tenants == nullptr || !head.meter || !is_usable_ ||
+      head.controller == context_.membership.GetSelf().identity)
+    co_return kOk;
+  const WallTime confirmation_time = GetConfirmationTime(*head.meter);
+  const Result<std::optional<WallTime>> start_time =
+      co_await context_.tenants->GetHeartbeat().FindOutageStart(head.controller, confirmation_time);
+  if (!start_time) co_return start_time.GetError();
+  outage_start_time_ = *start_time;
+  co_return kOk;
 }
 
 TenantLimits CallStore::GetTenantLimits() const {
@@ -362,6 +382,8 @@ CallStore::Batch CallStore::PrepareBatch(const Reservation& reservation) {
     if (context_.home_claimer != nullptr)
       min_sequence = std::max(min_sequence, GetMinSequence(context_.scheduler.GetWallTime()));
     if (copy_revision_ != 0) std::ignore = AddCommand(batch, {CreateInheritance(min_sequence)});
+    if (outage_start_time_ && working_.head.meter)
+      SkipUsage(*working_.head.meter, *outage_start_time_, context_.scheduler.GetWallTime());
     const CallCommand claim{ClaimCall{self, copy_revision_ != 0 || membership.IsRevoked(head.controller),
                                       min_sequence,
                                       context_.tenants != nullptr && !GetTenant(call_id_).empty()}};

@@ -135,6 +135,8 @@ class CallStore {
   Task<Reservation> ReserveCapacity();
   Task<Result<bool>> CommitCommands(const Reservation& reservation);
   Task<Status> ReadRecord();
+  // Sets `outage_start_time_`.
+  Task<Status> DetectOutage();
   // Returns the record without its sessions. `response` is that of `ReadRecord`.
   Result<CallRecord> DecodeRecord(const MetadataResponse& response);
   InheritCall CreateInheritance(uint64_t min_sequence) const;
@@ -178,6 +180,9 @@ class CallStore {
   CellProtection lost_protection_;
   std::optional<CallCopier> copier_;  // In a deployment.
   Revision read_revision_ = 0;        // Of the metadata store at the last read.
+  // The next claim counts no usage from this time on.
+  std::optional<WallTime> outage_start_time_;
+  std::shared_ptr<const void> heartbeat_handle_;  // While the call has a meter.
   bool is_usable_ = false;
   bool is_working_current_ = false;
   bool needs_read_ = true;

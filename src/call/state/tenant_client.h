@@ -4,6 +4,7 @@
 
 #include "base/auth/tenant_settings.h"
 #include "base/io/task.h"
+#include "call/state/usage_heartbeat.h"
 #include "cluster/membership/membership.h"
 #include "cluster/membership/messenger.h"
 
@@ -63,8 +64,12 @@ class TenantClient {
  public:
   enum class Resource : uint8_t { kParticipant, kSlot };
 
-  TenantClient(Messenger& messenger, const Membership& membership, KeyRing api_key)
-      : messenger_(messenger), membership_(membership), api_key_(std::move(api_key)) {}
+  TenantClient(Scheduler& scheduler, Messenger& messenger, const Membership& membership, MetadataStore& store,
+               KeyRing api_key)
+      : messenger_(messenger),
+        membership_(membership),
+        api_key_(std::move(api_key)),
+        heartbeat_(scheduler, messenger, membership, store) {}
 
   TenantLimits GetLimits(const CallId& call_id) const;
   // Whether the call's tenant has its own receiver.
@@ -76,6 +81,7 @@ class TenantClient {
   // Fails with an error that names the limit if the call, which has `committed`, cannot have one more now.
   Task<Status> CheckCapacity(CallId call_id, TenantCounts committed, Resource resource) const;
   void AnnounceClosedMeter(const CallId& call_id) const;
+  UsageHeartbeat& GetHeartbeat() const { return heartbeat_; }
 
  private:
   NodeId SelectNode(const CallId& call_id) const;
@@ -83,6 +89,7 @@ class TenantClient {
   Messenger& messenger_;
   const Membership& membership_;
   const KeyRing api_key_;
+  mutable UsageHeartbeat heartbeat_;
 };
 
 }  // namespace ronde

@@ -63,14 +63,7 @@ void RestartMeter(Transition& transition, WallTime start_time) {
 
 void SkipUnknownUsage(Transition& transition) {
   std::optional<UsageMeter>& meter = transition.head.meter;
-  if (!meter) return;
-  const WallTime confirmation_time = GetConfirmationTime(*meter);
-  meter->SetParticipantCount(meter->participants.count, confirmation_time);
-  meter->SetEncoderCount(0, confirmation_time);
-  meter->SetRecordingCount(0, confirmation_time);
-  for (UsageGauge* gauge : {&meter->participants, &meter->encoders, &meter->recordings})
-    gauge->change_time = transition.now;
-  meter->held_slot_count = 0;
+  if (meter) SkipUsage(*meter, GetConfirmationTime(*meter), transition.now);
 }
 
 Status Apply(Transition& transition, const ReportSlots& command) {

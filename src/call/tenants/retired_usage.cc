@@ -4,6 +4,7 @@
 
 #include "base/io/await_transaction.h"
 #include "base/tenant.h"
+#include "cluster/membership/generation_marker.h"
 
 // See base/io/task.h for why no temporary is part of a co_await expression.
 namespace ronde {
@@ -11,6 +12,13 @@ namespace {
 
 // The directory's gateway can still batch such a transaction.
 constexpr size_t kMaxCopiedBlockCount = 50;
+
+struct CompletionRecord {
+  std::vector<WallTime> restore_times;
+
+  RONDE_SERIALIZE(restore_times)
+};
+using CompletionFormat = RecordFormat<CompletionRecord, 1>;
 
 std::string GetCopyPrefix(std::string_view tenant, CellId cell_id) {
   return fmt::format("/ronde/directory/usage/{}/{}/", tenant, ToInteger(cell_id));
@@ -93,7 +101,10 @@ Task<Status> CopyAllUsageToDirectory(const HomeContext& context) {
   if (!blocks) co_return blocks.GetError();
   status = co_await CopyTotalsToDirectory(context, *blocks);
   if (!status) co_return status;
-  const MetadataTransaction write{.writes = {{GetCompletionKey(context.GetSelf().id), ""}}};
+  const Result<std::vector<WallTime>> restore_times = co_await ReadRestoreTimes(context.metadata_store);
+  if (!restore_times) co_return restore_times.GetError();
+  const std::string completion = restore_times->empty() ? "" : CompletionFormat::Encode({*restore_times});
+  const MetadataTransaction write{.writes = {{GetCompletionKey(context.GetSelf().id), completion}}};
   const Result<bool> is_committed = co_await CommitTransaction(context.directory, write);
   co_return is_committed ? Status(kOk) : is_committed.GetError();
 }
@@ -113,6 +124,12 @@ Task<Result<RetiredUsage>> ReadRetiredUsage(const HomeContext& context, std::str
     if (!response) co_return response.GetError();
     for (const MetadataEntry& entry : response->reads.at(0)) {
       if (const Status status = AddBlock(entry, usage.days); !status) co_return status.GetError();
+    }
+    for (const MetadataEntry& entry : response->reads.at(1)) {
+      if (entry.value.empty()) continue;
+      const Result<CompletionRecord> completion = CompletionFormat::Decode(entry.value, entry.key);
+      if (!completion) co_return completion.GetError();
+      std::ranges::copy(completion->restore_times, std::back_inserter(usage.restore_times));
     }
     if (response->reads.at(1).empty() || cells[index].protection.IsLost())
       usage.incomplete_cells.push_back(cells[index].name);

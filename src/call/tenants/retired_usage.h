@@ -3,7 +3,8 @@
 // The directory has a copy of each cell's totals, which replaces them once the cell is retired:
 //
 //   /ronde/directory/usage/<tenant>/<cell>/<block>  UsageBlock; no day of it ever decreases
-//   /ronde/directory/usage-complete/<cell>          empty, once the copy has all usage of a drained cell
+//   /ronde/directory/usage-complete/<cell>          the times of its restores, or empty without any; written
+//                                                   once the copy has all usage of a drained cell
 
 #include "call/home/home_context.h"
 #include "call/tenants/usage_totals.h"
@@ -20,6 +21,7 @@ struct RetiredUsage {
   DailyUsage days;
   // The names of the cells that were lost, or whose copy the directory has lost.
   std::vector<std::string> incomplete_cells;
+  std::vector<WallTime> restore_times;
 };
 
 Task<Result<RetiredUsage>> ReadRetiredUsage(const HomeContext& context, std::string tenant,

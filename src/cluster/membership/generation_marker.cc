@@ -1,5 +1,6 @@
 #include "cluster/membership/generation_marker.h"
 
+#include "base/io/await_transaction.h"
 #include "base/record_format.h"
 #include "cluster/membership/generation_fence.h"
 #include "cluster/membership/known_node.h"
@@ -35,6 +36,22 @@ Result<GenerationMarker> PrepareGenerationMarker(uint32_t cluster_generation,
   });
   if (has_begun) return GenerationMarker{std::nullopt, {key}, MetadataWrite{key, ""}};
   return GenerationMarker{new_restore, {key}, MetadataWrite{key, MarkerFormat::Encode(new_restore)}};
+}
+
+Task<Result<std::vector<WallTime>>> ReadRestoreTimes(MetadataStore& store) {
+  std::string prefix = GenerationFence::GetMarkerKey(0);
+  prefix.resize(prefix.rfind('/') + 1);
+  const Result<std::vector<MetadataEntry>> markers = co_await ReadPrefix(store, prefix);
+  if (!markers) co_return markers.GetError();
+  std::vector<WallTime> times;
+  for (const MetadataEntry& entry : *markers) {
+    if (entry.value.empty()) continue;
+    const Result<RestoreRecord> restore = MarkerFormat::Decode(entry.value, entry.key);
+    if (!restore) co_return restore.GetError();
+    times.push_back(restore->time);
+  }
+  std::ranges::sort(times);
+  co_return times;
 }
 
 }  // namespace ronde

@@ -5,6 +5,7 @@
 #include "base/tenant.h"
 #include "call/protocol/control_plane_error.h"
 #include "call/tenants/retired_usage.h"
+#include "cluster/membership/generation_marker.h"
 #include "gateway/api/integer_parameter.h"
 #include "gateway/api/json_conversion.h"
 
@@ -88,7 +89,7 @@ void AddMinutes(const UsageAmounts& amounts, json::object& fields) {
 }
 
 json::object FormatUsage(const UsageQuery& query, TenantUsage usage,
-                         const std::optional<RestoreRecord>& restore) {
+                         const std::vector<WallTime>& restore_times) {
   json::object result = {{"tenant", query.tenant},
                          {"from", FormatDate(query.first_day_number)},
                          {"to", FormatDate(query.last_day_number)}};
@@ -105,9 +106,10 @@ json::object FormatUsage(const UsageQuery& query, TenantUsage usage,
   result["is_complete"] = true;
   result["unreachable_cells"] = json::array();
   result["lost_cells"] = json::array();
-  json::array& restore_times = result["restore_times_us"].emplace_array();
-  if (restore && GetDayNumber(restore->time) >= query.first_day_number)
-    restore_times.emplace_back(ToMicroseconds(restore->time));
+  json::array& restore_times_us = result["restore_times_us"].emplace_array();
+  for (const WallTime time : restore_times) {
+    if (GetDayNumber(time) >= query.first_day_number) restore_times_us.emplace_back(ToMicroseconds(time));
+  }
   return result;
 }
 
@@ -120,12 +122,15 @@ Task<Result<json::object>> GetUsage(TenantContext context, ApiRequest request) {
     if (const Status status = context.home->lease.CheckHeld(); !status) co_return status.GetError();
   }
   Result<TenantUsage> usage = co_await ReadUsage(context.metadata_store, query->tenant, now);
+  Result<std::vector<WallTime>> restore_times = std::vector<WallTime>();
+  if (usage) restore_times = co_await ReadRestoreTimes(context.metadata_store);
+  if (!restore_times) usage = restore_times.GetError();
   if (!usage && usage.GetError().code != ErrorCode::kDataCorrupted) {
     co_return MakeControlPlaneError(
         fmt::format("the usage of tenant={} is unknown: {}", query->tenant, usage.GetError().message));
   }
   if (!usage) co_return usage.GetError();
-  co_return FormatUsage(*query, *std::move(usage), context.membership.GetRestore());
+  co_return FormatUsage(*query, *std::move(usage), *restore_times);
 }
 
 }  // namespace
@@ -135,7 +140,8 @@ Task<Result<json::object>> GetRetiredUsage(const HomeContext& context, ApiReques
   const Result<UsageQuery> query = ParseQuery(request, context.scheduler.GetWallTime());
   if (!query) co_return query.GetError();
   const Result<RetiredUsage> usage = co_await ReadRetiredUsage(context, query->tenant, cells);
-  json::object result = FormatUsage(*query, {usage ? usage->days : DailyUsage()}, std::nullopt);
+  json::object result = FormatUsage(*query, {usage ? usage->days : DailyUsage()},
+                                    usage ? usage->restore_times : std::vector<WallTime>());
   if (usage) {
     result["lost_cells"] = json::array(usage->incomplete_cells.begin(), usage->incomplete_cells.end());
     co_return result;

@@ -113,7 +113,7 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeyRings
                       environment.counters,
                       membership.GetMetadataStore(),
                       cell_services_ ? &cell_services_->context : nullptr},
-      tenant_client_(messenger, membership, keys.api_key),
+      tenant_client_(cluster_clock, messenger, membership, membership.GetMetadataStore(), keys.api_key),
       controller_service_({cluster_clock, messenger, membership, environment.counters, &call_history_},
                           recording_service_, membership.GetMetadataStore(), !config.webhook_url.empty(),
                           cell_services_ ? &cell_services_->home_directory : nullptr, &tenant_client_),

@@ -93,8 +93,58 @@ TEST_F(UsageTest, CountsALongCallThroughAFailoverAndNotALongOutageOfAllNodes) {
   world_.RunFor(40s);
   const json::value usage = GetUsage();
   EXPECT_EQ(usage.at("open_call_count"), 0);
-  // Until the last confirmation, and from the restart until the timeout.
-  EXPECT_NEAR(GetSeconds(usage, "participant"), 300 + 20, 1);
+  // Until the last heartbeat, and from the restart until the timeout.
+  EXPECT_GE(GetSeconds(usage, "participant"), 490 - 5 + 20 - 1);
+  EXPECT_LE(GetSeconds(usage, "participant"), 490 + 20 + 1);
+}
+
+TEST_F(UsageTest, DoesNotCountAShortOutageOfAllNodes) {
+  Join("alice", 0, "acme~call");
+  StartRecording("acme~call");
+  world_.RunFor(42s);
+  for (int index = 0; index < kNodeCount; ++index) cluster_.KillNode(index);
+  world_.RunFor(60s);
+  RestartAllNodes(EventDisk::kKept);
+  world_.RunFor(25s);
+  // The recording would wait longer for participants.
+  RequestJson("POST", "/v1/calls/acme~call/end");
+  world_.RunFor(20s);
+  const json::value usage = GetUsage();
+  EXPECT_EQ(usage.at("open_call_count"), 0);
+  // Until the last heartbeat, and from the restart until the timeout.
+  EXPECT_GE(GetSeconds(usage, "participant"), 42 - 5 + 20 - 1);
+  EXPECT_LE(GetSeconds(usage, "participant"), 42 + 20 + 1);
+  for (const char* resource : {"encoder", "recording"}) {
+    EXPECT_GE(GetSeconds(usage, resource), 42 - 5 - 1) << resource;
+    EXPECT_LE(GetSeconds(usage, resource), 42 + 25 + 2) << resource;
+  }
+}
+
+TEST_F(UsageTest, CountsAnOutageOfEtcdInWhichOnlyTheControllerFails) {
+  ScriptedParticipant& bob = Join("bob", 0, "acme~call");
+  const int controller_index = FindController("acme~call");
+  Leave(bob);
+  api_node_index_ = (controller_index + 1) % kNodeCount;
+  ScriptedParticipant& alice = Join("alice", api_node_index_, "acme~call");
+  world_.RunFor(20s);
+  world_.GetMetadataService().SetAvailable(false);
+  cluster_.KillNode(controller_index);
+  world_.RunFor(60s);
+  world_.GetMetadataService().SetAvailable(true);
+  ASSERT_TRUE(cluster_.RestartNode(controller_index, EventDisk::kKept));
+  world_.RunFor(20s);
+  Leave(alice);
+  world_.RunFor(10s);
+  EXPECT_GE(SumReportedSeconds(), 100);
+  EXPECT_NEAR(GetSeconds(GetUsage(), "participant"), SumReportedSeconds(), kRoundingSeconds);
+}
+
+TEST_F(UsageTest, NamesEachRestore) {
+  RestoreBackup(world_.GetMetadataService().TakeSnapshot());
+  const json::value first_time = GetUsage().at("restore_times_us").at(0);
+  RestoreBackup(world_.GetMetadataService().TakeSnapshot());
+  EXPECT_THAT(GetUsage().at("restore_times_us").as_array(),
+              testing::ElementsAre(first_time, testing::Ne(first_time)));
 }
 
 TEST_F(UsageTest, ReadsMoreMetersThanAPageWhileTheyAreAddedToTheTotals) {
@@ -255,6 +305,22 @@ TEST_F(CellUsageTest, KeepsAllUsageOfARetiredCell) {
 
   cluster_.SetDirectoryKilled(true);
   EXPECT_EQ(GetUsage().at("unreachable_cells"), json::parse(R"(["us-0"])"));
+}
+
+TEST_F(CellUsageTest, NamesTheRestoreOfARetiredCell) {
+  RestoreBackup(cluster_.GetMetadataService(0).TakeSnapshot());
+  world_.RunFor(20s);
+  api_node_index_ = 0;
+  CompleteCatalog();
+  const json::value restore_times = GetUsage().at("restore_times_us");
+  ASSERT_EQ(restore_times.as_array().size(), 1U);
+  RequestFrom(kUsNode, "POST", fmt::format("/v1/cells/{}/drain", GetCellName(0)));
+  WaitForState("draining", {0});
+  RequestFrom(kUsNode, "POST", fmt::format("/v1/cells/{}/retire", GetCellName(0)));
+  WaitForState("retired", {0});
+  cluster_.KillCell(0);
+  api_node_index_ = kUsNode;
+  EXPECT_EQ(GetUsage().at("restore_times_us"), restore_times);
 }
 
 TEST_F(CellUsageTest, KeepsTheEndedCallsOfACellThatNeverReturnsAndNamesIt) {

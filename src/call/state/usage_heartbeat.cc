@@ -1,0 +1,146 @@
+#include "call/state/usage_heartbeat.h"
+
+#include <fmt/format.h>
+
+#include "base/io/await_transaction.h"
+#include "base/record_format.h"
+#include "call/state/meter_confirmation.h"
+#include "cluster/membership/membership_keys.h"
+
+// See base/io/task.h for why no temporary is part of a co_await expression.
+namespace ronde {
+namespace {
+
+// The most that an outage removes from the time before it.
+constexpr TimeDelta kHeartbeatInterval = 5s;
+// An ordinary failover has claimed the calls within this time after the last heartbeat.
+constexpr TimeDelta kMaxFailoverDuration = 15s;
+// Per node ID. A call's head can name an older incarnation than the last after a series of crashes.
+constexpr size_t kMaxOldHeartbeatCount = 8;
+constexpr size_t kMaxSampledNodeCount = 5;
+constexpr TimeDelta kRequestTimeout = 500ms;
+
+struct HeartbeatRecord {
+  WallTime time;
+
+  RONDE_SERIALIZE(time)
+};
+using HeartbeatFormat = RecordFormat<HeartbeatRecord, 1>;
+
+struct IncarnationRequest {
+  static constexpr MessageType kType{"usage.incarnation", PriorityChannel::kControl};
+  using Response = NodeIdentity;
+};
+
+std::string GetHeartbeatPrefix(NodeId node_id) {
+  return fmt::format("/ronde/usage-heartbeats/{}/", ToInteger(node_id));
+}
+
+std::string GetHeartbeatKey(const NodeIdentity& node) {
+  return fmt::format("{}{:016x}", GetHeartbeatPrefix(node.id), ToInteger(node.incarnation));
+}
+
+Task<bool> IsRunning(Messenger& messenger, NodeIdentity node) {
+  Channel<Result<NodeIdentity>> responses;
+  messenger.Call(node.id, IncarnationRequest(), kRequestTimeout, responses.CreateCallback());
+  const Result<NodeIdentity> response = co_await responses.Receive();
+  co_return response && *response == node;
+}
+
+}  // namespace
+
+UsageHeartbeat::UsageHeartbeat(Scheduler& scheduler, Messenger& messenger, const Membership& membership,
+                               MetadataStore& store)
+    : scheduler_(scheduler),
+      messenger_(messenger),
+      membership_(membership),
+      store_(store),
+      incarnation_handler_(messenger.RegisterRequestHandler<IncarnationRequest>(
+          [this](const MessageSender&, const IncarnationRequest&, const auto& responder) {
+            responder(membership_.GetSelf().identity);
+          })),
+      tasks_(scheduler) {}
+
+std::shared_ptr<const void> UsageHeartbeat::AcquireHandle() {
+  std::shared_ptr<const void> handle = handle_.lock();
+  if (!handle) handle_ = handle = std::make_shared<std::monostate>();
+  if (!std::exchange(is_writing_, true)) tasks_.AddTask(WriteHeartbeats());
+  return handle;
+}
+
+Task<bool> UsageHeartbeat::WriteHeartbeats() {
+  const NodeIdentity self = membership_.GetSelf().identity;
+  while (!handle_.expired()) {
+    if (membership_.HasLease()) {
+      MetadataTransaction write;
+      write.conditions = {MakeRegisteredCondition(self)};
+      write.writes = {{GetHeartbeatKey(self), HeartbeatFormat::Encode({scheduler_.GetWallTime()})}};
+      const Result<bool> is_committed = co_await CommitTransaction(store_, write);
+      if (is_committed && !has_deleted_old_heartbeats_) {
+        const Status status = co_await DeleteOldHeartbeats();
+        has_deleted_old_heartbeats_ = status.IsOk();
+      }
+    }
+    co_await SleepFor(scheduler_, kHeartbeatInterval);
+  }
+  is_writing_ = false;
+  co_return true;
+}
+
+Task<Status> UsageHeartbeat::DeleteOldHeartbeats() {
+  const std::string prefix = GetHeartbeatPrefix(membership_.GetSelf().identity.id);
+  const Result<std::vector<MetadataEntry>> entries = co_await ReadPrefix(store_, prefix);
+  if (!entries) co_return entries.GetError();
+  MetadataTransaction deletion;
+  for (size_t index = 0; index + kMaxOldHeartbeatCount + 1 < entries->size() && index < kMaxOldHeartbeatCount;
+       ++index)
+    deletion.writes.push_back({(*entries)[index].key});
+  if (deletion.writes.empty()) co_return kOk;
+  const Result<bool> is_committed = co_await CommitTransaction(store_, deletion);
+  if (!is_committed) co_return is_committed.GetError();
+  co_return kOk;
+}
+
+Task<Result<std::optional<WallTime>>> UsageHeartbeat::FindOutageStart(NodeIdentity controller,
+                                                                      WallTime confirmation_time) {
+  const std::optional<WallTime> no_outage;
+  if (scheduler_.GetWallTime() - confirmation_time <= kMaxFailoverDuration) co_return no_outage;
+  const std::string key = GetHeartbeatKey(controller);
+  const Result<MetadataResponse> response = co_await ReadKey(store_, key);
+  if (!response) co_return response.GetError();
+  if (response->reads.at(0).empty()) co_return no_outage;
+  const MetadataEntry& entry = response->reads[0].front();
+  // An unreadable heartbeat confirms no time, and must not block the call.
+  const Result<HeartbeatRecord> heartbeat = HeartbeatFormat::Decode(entry.value, key);
+  const WallTime start_time = heartbeat ? std::max(confirmation_time, heartbeat->time) : confirmation_time;
+  const TimeDelta duration = scheduler_.GetWallTime() - start_time;
+  if (duration <= kMaxFailoverDuration) co_return no_outage;
+  if (duration <= kMaxUnconfirmedMeterAge) {
+    // Then only etcd or the failover was slow, and the edges have served their participants.
+    const bool has_quorum = co_await HasSurvivingQuorum(membership_.MakeEpoch(entry.revision));
+    if (has_quorum) co_return no_outage;
+  }
+  co_return std::optional(start_time);
+}
+
+// The view is no proof: while most nodes are down, none of them is revoked.
+Task<bool> UsageHeartbeat::HasSurvivingQuorum(Epoch epoch) {
+  const size_t node_count = membership_.GetLiveNodes().size();
+  std::vector<NodeIdentity> old_nodes;
+  for (const NodeRecord& node : membership_.GetLiveNodes()) {
+    if (ToInteger(node.identity.incarnation) < ToInteger(epoch)) old_nodes.push_back(node.identity);
+  }
+  const size_t sample_count = std::min(old_nodes.size(), kMaxSampledNodeCount);
+  std::vector<Task<bool>> requests;
+  requests.reserve(sample_count);
+  for (size_t index = 0; index < sample_count; ++index)
+    requests.push_back(IsRunning(messenger_, old_nodes[index * old_nodes.size() / sample_count]));
+  size_t running_count = 0;
+  for (const Task<bool>& request : requests) {
+    const bool is_running = co_await request;
+    if (is_running) ++running_count;
+  }
+  co_return running_count > 0 && 2 * running_count* old_nodes.size() >= node_count* sample_count;
+}
+
+}  // namespace ronde
