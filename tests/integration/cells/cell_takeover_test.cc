@@ -552,19 +552,24 @@ TEST_F(CellTakeoverTest, MeetingAfterOneThatWasTakenOverHasAComposite) {
   partner_ = 1 - home_;
   first.SendMessage(R"({"type": "leave"})");
   const auto record_meeting = [&](bool is_cell_lost) {
-    std::vector<ScriptedParticipant*> participants;
-    for (int index = 0; index < 5; ++index)
-      participants.push_back(&JoinCall(fmt::to_string(index), 5 * partner_ + index));
-    ScriptedRoom& room = DialRoom(5 * partner_);
+    ScriptedParticipant& participant =
+        participants_.emplace_back(client_host_, cluster_.GetEndpoints(), call_id_, "second");
+    participant.join_token = CreateJoinToken({.call_id = call_id_,
+                                              .identity = "second",
+                                              .encoder_node = NodeId(5 * partner_),
+                                              .expiry_time = client_host_.GetWallTime() + 1h},
+                                             cluster_.GetEndpoints().keys.token_key);
+    ASSERT_TRUE(Resume(participant, 5 * partner_));
+    api_node_index_ = 5 * partner_;
+    RequestJson("POST", "/v1/recordings", R"({"call_id": "call"})");
     if (is_cell_lost) cluster_.KillCell(home_);
-    world_.RunFor(kTakeoverDeadline);
-    room.frames.clear();
-    world_.RunFor(1s);
-    EXPECT_GE(std::ranges::count(room.frames, Codec::kH264,
-                                 [](const ReceivedFrame& received) { return received.frame->codec; }),
-              25);
-    room.SendRequest(room.CreateRequest("BYE"));
-    for (ScriptedParticipant* participant : participants) participant->SendMessage(R"({"type": "leave"})");
+    world_.RunFor(kTakeoverDeadline + 3s);
+    const json::value recording =
+        RequestJson("GET", "/v1/recordings/" + std::string(GetCall().at("recording_id").as_string()));
+    EXPECT_EQ(recording.at("writer_node"), 5 * partner_);
+    EXPECT_THAT(recording.at("segments").as_array(), testing::Not(IsEmpty()));
+    EXPECT_EQ(Counters(cluster_.GetNodeCounters(5 * partner_)).GetCounter("relay_stale_frames"), 0);
+    participant.SendMessage(R"({"type": "leave"})");
   };
   record_meeting(true);
   ASSERT_TRUE(world_.RunUntil([&] { return std::ranges::count(ListHomes("call"), partner_) == 0; }, 100s));
