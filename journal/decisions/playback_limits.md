@@ -16,4 +16,7 @@ at 500 MB/s instead. 400 copies of a 600 kB file then take 0.5 s of the file's 2
 The first draft allowed four reads per recording. An object store takes about 100 ms per read, and 400 viewers at different positions need 200 reads
 per second, so that would have refused ordinary use. The limit is 48, and a file with several parts weighs more.
 
+A model tester then delayed other recordings' files by 5 to 7 s (BOUND-2), with URIs that each named 10 minutes of speech. The background threads had only
+moved that work. A file's speech may now outlast its longest stored segment by at most 10 s, and a read's weight follows that duration.
+
 The largest response is not counted, because a track can exceed any budget. `TCP_NOTSENT_LOWAT` keeps the kernel's share of a stalled response at 128 KiB.

@@ -4,19 +4,25 @@
 
 #include <algorithm>
 
+#include "base/crypto/sha256.h"
+
 namespace ronde {
 namespace {
 
 // Responses are not delayed until they are this far ahead of kMaxBytesPerSecond.
 constexpr TimeDelta kMaxResponseBurst = 4ms;
 
+// A digest, so that the time of a comparison does not depend on the request.
 std::string CreateKey(std::string_view route, const ApiRequest& request) {
-  std::string key(route);
-  for (const auto& [name, value] : request.path_parameters) {
-    if (name != "token") key += fmt::format("/{}={:?}", name, value);
+  std::string text(route);
+  for (const auto* parameters : {&request.path_parameters, &request.query_parameters}) {
+    text += '?';
+    for (const auto& [name, value] : *parameters) {
+      if (name != "token" || parameters != &request.path_parameters)
+        text += fmt::format("{}:{}{}:{}", name.size(), name, value.size(), value);
+    }
   }
-  for (const auto& [name, value] : request.query_parameters) key += fmt::format("&{:?}={:?}", name, value);
-  return key;
+  return ComputeSha256(AsBytes(text));
 }
 
 HttpResponse CreateOverloadResponse(std::string message) {

@@ -24,6 +24,11 @@ constexpr TimeDelta kMaxStartTime = 24h * 366 * 100;
 constexpr TimeDelta kMaxVideoDuration = 10min;
 // Far above the distance between the boundaries of an entry's audio and of its video.
 constexpr TimeDelta kMaxSpeechOffset = 5s;
+// By which a file's speech may outlast its longest segment. It covers the joined parts, and a gap or lost
+// segment.
+constexpr TimeDelta kMaxExtraSpeechDuration = 10s;
+// Above the duration of an ordinary segment. Each multiple of it adds one to the weight of a read.
+constexpr TimeDelta kDurationPerWeight = 3s;
 constexpr TimeDelta kDefaultLinkLifetime = 1h;
 constexpr TimeDelta kMaxLinkLifetime = 7 * 24h;
 // Chromium gives up on a live playlist with fewer files, so the answer to a link waits for them.
@@ -233,20 +238,29 @@ Task<Status> FindLateAudioSources(RecordingService& service, RecordingId recordi
   co_return kOk;
 }
 
+TimeDelta GetSpeechDuration(const PlaylistEntry& part) {
+  return part.speech ? std::max<TimeDelta>(0us, part.speech->end - part.speech->begin) : 0us;
+}
+
+// The ranges come from a URI, and mixing them must not cost much more than a file of a playlist.
+Status CheckSpeechDuration(const std::vector<PlaylistEntry>& parts,
+                           const std::map<uint64_t, Segment>& segments) {
+  TimeDelta max_duration = kMaxExtraSpeechDuration;
+  for (const auto& [index, segment] : segments)
+    max_duration =
+        std::max(max_duration, segment.info.end_time - segment.info.start_time + kMaxExtraSpeechDuration);
+  TimeDelta duration{};
+  for (const PlaylistEntry& part : parts) duration += GetSpeechDuration(part);
+  if (duration <= max_duration) return kOk;
+  return Error{ErrorCode::kInvalidArgument,
+               fmt::format("the parts' speech of duration_ms={} exceeds max_duration_ms={}", duration / 1ms,
+                           max_duration / 1ms)};
+}
+
 Task<Result<MediaFileSources>> ReadSegments(RecordingService& service, RecordingId recording_id,
                                             std::vector<PlaylistEntry> parts, bool is_strict) {
   std::map<uint64_t, Segment> segments;
-  std::vector<SpeechTracks> speech;
   for (PlaylistEntry& part : parts) {
-    speech.emplace_back();
-    if (std::optional<SpeechQuery> query = CreateSpeechQuery(part)) {
-      query->is_strict = is_strict;
-      Channel<Result<SpeechTracks>> reads;
-      service.ReadSpeech(recording_id, *query, reads.CreateCallback());
-      Result<SpeechTracks> tracks = co_await reads.Receive();
-      if (!tracks) co_return tracks.GetError();
-      speech.back() = *std::move(tracks);
-    }
     const Status status = co_await FindLateAudioSources(service, recording_id, part);
     if (!status) co_return status.GetError();
     for (const uint64_t index : ListSourceSegments(part)) segments.try_emplace(index);
@@ -263,6 +277,19 @@ Task<Result<MediaFileSources>> ReadSegments(RecordingService& service, Recording
     const bool may_substitute = !is_strict || std::ranges::count(parts, std::optional(entry.first),
                                                                  &PlaylistEntry::segment_index) == 0;
     if (segment.GetError().code != ErrorCode::kDataCorrupted || !may_substitute) co_return segment.GetError();
+  }
+  if (const Status status = CheckSpeechDuration(parts, segments); !status) co_return status.GetError();
+  std::vector<SpeechTracks> speech;
+  for (const PlaylistEntry& part : parts) {
+    speech.emplace_back();
+    if (std::optional<SpeechQuery> query = CreateSpeechQuery(part)) {
+      query->is_strict = is_strict;
+      Channel<Result<SpeechTracks>> reads;
+      service.ReadSpeech(recording_id, *query, reads.CreateCallback());
+      Result<SpeechTracks> tracks = co_await reads.Receive();
+      if (!tracks) co_return tracks.GetError();
+      speech.back() = *std::move(tracks);
+    }
   }
   co_return MediaFileSources{std::move(parts), std::move(segments), std::move(speech)};
 }
@@ -282,7 +309,7 @@ void SendMediaFile(const PlaybackContext& context, const std::shared_ptr<Playbac
   if (!parts) return responder(MakeErrorResponse(parts.GetError()));
   int weight = 0;
   for (const PlaylistEntry& part : *parts)
-    weight += 1 + static_cast<int>(part.duration / kMaxGapEntryDuration);
+    weight += 1 + static_cast<int>(std::max(part.duration, GetSpeechDuration(part)) / kDurationPerWeight);
   queue->AddRequest("media", request, weight,
                     std::bind_front(ReadMediaFile, context, request.path_parameters.at("id"), *parts,
                                     request.query_parameters.contains("strict")),
@@ -341,7 +368,14 @@ void AddPlaybackRoutes(HttpRouter& router, const PlaybackContext& context) {
   WorkerPool& worker_pool = context.worker_pool;
   router.AddRoute("POST", "/v1/recordings/{id}/links", std::bind_front(CreateLink, context));
   AddTrackRoutes(router, context.service, queue);
-  const auto add_route = [&](std::string_view path, const HttpRouter::Handler& handler) {
+  const auto add_route = [&](std::string_view path, const HttpRouter::Handler& send_file) {
+    // A player's own parameters must not keep its requests from sharing a read.
+    const HttpRouter::Handler handler = [send_file](ApiRequest request, HttpResponder responder) {
+      std::erase_if(request.query_parameters, [](const auto& parameter) {
+        return parameter.first != "strict" && parameter.first != "allow_partial";
+      });
+      send_file(request, std::move(responder));
+    };
     router.AddRoute("GET", fmt::format("/v1/recordings/{{id}}/hls/{}", path), handler);
     router.AddRoute("GET", fmt::format("/v1/playback/{{id}}/{{token}}/{}", path),
                     std::bind_front(HandleLinkRequest, context, handler), HttpRouter::Access::kPublic);

@@ -152,6 +152,32 @@ TEST_F(RecordingRoutesTest, PlaysSegmentThatTurnsOutCorruptAsGap) {
   EXPECT_EQ(SendRequest("GET", target + "?strict").status, 500);
 }
 
+TEST_F(RecordingRoutesTest, RequestsWithDifferentUnknownParametersShareARead) {
+  const std::string target =
+      fmt::format("/v1/recordings/{}/hls/segments/0/0/0/1/media.m4s?player=", RecordFrame("a"));
+  std::set<Timestamp> response_times;
+  size_t response_count = 0;
+  for (int index = 0; index < 400; ++index) {
+    router.HandleRequest({"GET", target + std::to_string(index), "Bearer key"},
+                         [&](const HttpResponse& response) {
+                           response_count += response.status == 200 ? 1 : 0;
+                           response_times.insert(world.GetNow());
+                         });
+  }
+  ASSERT_TRUE(world.RunUntil([&] { return response_count == 400; }, 60s));
+  EXPECT_LE(response_times.size(), 2);
+}
+
+TEST_F(RecordingRoutesTest, RefusesAFileWithFarMoreSpeechThanItsSegmentsLast) {
+  const std::string id = RecordFrame("a");
+  const auto request_file = [&](std::string_view parts) {
+    return SendRequest("GET", fmt::format("/{}/hls/segments/{}/media.m4s", id, parts));
+  };
+  EXPECT_EQ(request_file("s-0-0-0-300-t-0-0-500").status, 200);
+  EXPECT_THAT(request_file("s-0-0-0-300-t-0-0-505").body, testing::HasSubstr("duration_ms=10100 exceeds"));
+  EXPECT_EQ(request_file("s-0-0-0-180-t-0-0-300_s-0-0-0-180-t-0-0-300").status, 400);
+}
+
 class StalledSpeechTest : public RecordingRoutesTest {
  protected:
   CaptureTime GetCaptureTime() {
