@@ -8,6 +8,7 @@
 #include <ranges>
 
 #include "base/enumerators.h"
+#include "base/io/rate_limiter.h"
 #include "base/json/json_object.h"
 #include "base/tenant.h"
 #include "call/protocol/breakout_id.h"
@@ -39,6 +40,10 @@ constexpr auto kActions = std::to_array<Action>({
     {"get_dial", "GET", false, "/sip/dials/{dial_id}"},
     {"cancel_dial", "POST", false, "/sip/dials/{dial_id}/cancel"},
 });
+
+// Of one call's requests that name a breakout. Each name is a call with a write budget of its own.
+constexpr RateLimit kBreakoutRequestLimit = {.per_second = 2, .burst = 200};
+constexpr size_t kBodyBytesPerToken = 4096;
 
 // A move passes the destination's waiting room and lock, so a moderator reaches only its own breakouts.
 Result<CallId> QualifyRelatedCall(const CallId& own_call_id, std::string_view name) {
@@ -105,13 +110,17 @@ Result<HttpRequest> CreateApiRequest(const ModeratorRequest& request) {
   return HttpRequest{std::string(action->method), target.append(action->suffix), {}, json::serialize(body)};
 }
 
+// `CreateApiRequest` must have accepted `request`.
+bool NamesAnotherCall(const ModeratorRequest& request) {
+  return !request.breakout_id.empty() &&
+         *QualifyRelatedCall(request.call_id, request.breakout_id) != request.call_id;
+}
+
 // The main call commits a move out of its breakout first, as a recall, since only that call can order it
 // against its moderator's demotion. The breakout's own commit then moves those who have joined it directly.
 // `CreateApiRequest` must have accepted `request`.
 std::optional<HttpRequest> CreateRecall(const ModeratorRequest& request) {
-  if (request.breakout_id.empty() ||
-      *QualifyRelatedCall(request.call_id, request.breakout_id) == request.call_id)
-    return std::nullopt;
+  if (!NamesAnotherCall(request)) return std::nullopt;
   json::object body = *ParseJsonObject(request.body, "body");
   json::array recalls;
   for (const json::value& move : body["moves"].is_array() ? body["moves"].get_array() : json::array()) {
@@ -143,11 +152,21 @@ Result<std::string> ReadResponse(const HttpResponse& response, bool has_result) 
 }  // namespace
 
 ModeratorRequestHandler CreateModeratorRequestHandler(
-    KeyRing api_key, std::function<void(HttpRequest, HttpResponder)> handle_request) {
-  return [api_key = std::move(api_key), handle_request = std::move(handle_request)](
+    const Scheduler& scheduler, KeyRing api_key,
+    std::function<void(HttpRequest, HttpResponder)> handle_request) {
+  return [&scheduler, limiter = std::make_shared<RateLimiter>(kBreakoutRequestLimit),
+          api_key = std::move(api_key), handle_request = std::move(handle_request)](
              const ModeratorRequest& request, ModeratorCallback callback) {
     Result<HttpRequest> api_request = CreateApiRequest(request);
     if (!api_request) return callback(api_request.GetError());
+    if (NamesAnotherCall(request) &&
+        !limiter->TakeTokens(request.call_id, scheduler.GetNow(),
+                             static_cast<int>(1 + request.body.size() / kBodyBytesPerToken))) {
+      return callback(
+          Error{ErrorCode::kResourceExhausted,
+                fmt::format("the moderators of call_id={} exceed {} moves out of breakouts per second",
+                            request.call_id, kBreakoutRequestLimit.per_second)});
+    }
     api_request->authorization = fmt::format("Bearer {}", api_key.GetCurrentKey());
     const auto respond = [callback = std::move(callback), has_result = request.action.ends_with("dial")](
                              const HttpResponse& response) { callback(ReadResponse(response, has_result)); };

@@ -123,7 +123,7 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeyRings
              std::bind_front(&RecordingService::CreateSpeechSink, &recording_service_),
              config.encoder_kind == EncoderKind::kSoftware ? &environment.worker_pool : nullptr,
              cell_services_ ? &cell_services_->remote_cells : nullptr,
-             CreateModeratorRequestHandler(keys.api_key,
+             CreateModeratorRequestHandler(cluster_clock, keys.api_key,
                                            std::bind_front(&NodeIncarnation::HandleRequest, this)),
              std::bind_front(&RecordingService::HasUncommittedLedger, &recording_service_)},
             overload_, environment.webrtc_transport, keys.token_key, config.turn),

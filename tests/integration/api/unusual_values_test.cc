@@ -85,6 +85,24 @@ TEST_F(UnusualMessageTest, InfiniteNumberIsAnErrorOfItsRequest) {
   EXPECT_TRUE(moderator.IsInCall());
 }
 
+TEST_F(UnusualMessageTest, ModeratorCreatesABoundedNumberOfBreakouts) {
+  ScriptedParticipant& moderator = JoinAs(Role::kModerator, "host", 1);
+  const json::value body =
+      json::parse(R"({"moves": [{"identity": "absent", "call_id": "call.breakout-target"}]})");
+  const auto move_from = [&](int index) {
+    return SendAndWait(moderator, {{"type", "moderate"},
+                                   {"action", "move"},
+                                   {"call_id", fmt::format("call.breakout-{}", index)},
+                                   {"body", body}});
+  };
+  const Timestamp start_time = world_.GetNow();
+  int done_count = 0;
+  while (done_count < 400 && move_from(done_count) == "done") ++done_count;
+  EXPECT_GE(done_count, 200);
+  EXPECT_LE(done_count, 201 + (world_.GetNow() - start_time) / 500ms);
+  EXPECT_EQ(moderator.FindLastMessage("error").at("code"), "resource_exhausted");
+}
+
 class UnusualRequestTest : public CellTest {
  protected:
   // OpenApiChecker accepts only requests that it can parse.
