@@ -17,11 +17,12 @@ std::string GetStoredPortsKey(NodeId node_id) {
 }
 
 AnnouncedPorts::AnnouncedPorts(Scheduler& scheduler, MetadataStore& metadata_store, NodeIdentity self,
-                               std::function<void()> on_loaded)
+                               PortQuarantine& ports, std::function<void()> on_loaded)
     : scheduler_(scheduler),
       metadata_store_(metadata_store),
       self_(self),
       on_loaded_(std::move(on_loaded)),
+      ports_(ports),
       timer_(scheduler, [this] { ExecuteTransaction(); }) {
   timer_.StartAfter({});
 }
@@ -89,15 +90,20 @@ void AnnouncedPorts::ExecuteTransaction() {
 }
 
 void AnnouncedPorts::LoadPorts(const std::vector<MetadataEntry>& entries) {
+  const WallTime latest_end_time = scheduler_.GetWallTime() + kQuarantineDuration;
+  for (auto& [rtp_port, end_time] : ports_) end_time = end_time.value_or(latest_end_time);
   for (const MetadataEntry& entry : entries) {
     const Result<StoredPorts> stored = StoredPortsFormat::Decode(entry.value, entry.key);
     if (!stored) {
       spdlog::warn("replacing the list of announced RTP ports: {}", stored.GetError().message);
       continue;
     }
-    for (const uint16_t rtp_port : stored->rtp_ports)
-      ports_[rtp_port] = scheduler_.GetWallTime() + kQuarantineDuration;
-    for (const auto& [rtp_port, end_time] : stored->quarantine_end_times) ports_[rtp_port] = end_time;
+    for (const uint16_t rtp_port : stored->rtp_ports) {
+      const auto end_time = stored->quarantine_end_times.find(rtp_port);
+      ports_[rtp_port] =
+          std::max(ports_[rtp_port].value_or(WallTime()),
+                   end_time != stored->quarantine_end_times.end() ? end_time->second : latest_end_time);
+    }
   }
   is_loaded_ = true;
   on_loaded_();

@@ -19,6 +19,9 @@ struct StoredPorts {
 };
 using StoredPortsFormat = RecordFormat<StoredPorts, 1>;
 
+// Each port with the end of its quarantine, unless an incarnation has listened on it since.
+using PortQuarantine = std::map<uint16_t, std::optional<WallTime>>;
+
 std::string GetStoredPortsKey(NodeId node_id);
 
 // The RTP ports of one node to which a room may send, kept in the metadata store under the node's ID. A port
@@ -28,9 +31,10 @@ class AnnouncedPorts {
   // A port whose room has not confirmed the end of its dialog is not reused for this long.
   static constexpr TimeDelta kQuarantineDuration = 24h;
 
-  // `on_loaded` runs once the ports of earlier incarnations are known, and quarantined.
+  // `on_loaded` runs once the ports of earlier incarnations are known, and quarantined. `ports` outlives
+  // the incarnation, because a restored metadata store lacks the latest ones.
   AnnouncedPorts(Scheduler& scheduler, MetadataStore& metadata_store, NodeIdentity self,
-                 std::function<void()> on_loaded);
+                 PortQuarantine& ports, std::function<void()> on_loaded);
 
   bool IsLoaded() const { return is_loaded_; }
   bool Contains(uint16_t rtp_port) const;
@@ -52,8 +56,7 @@ class AnnouncedPorts {
   MetadataStore& metadata_store_;
   const NodeIdentity self_;
   const std::function<void()> on_loaded_;
-  // With the end of the quarantine, unless this incarnation listens on the port.
-  std::map<uint16_t, std::optional<WallTime>> ports_;
+  PortQuarantine& ports_;
   bool is_loaded_ = false;
   // Each write is conditional on it, so one that is applied late fails.
   Revision revision_ = 0;

@@ -49,7 +49,7 @@ RoomService::RoomService(EdgeService& edge, MetadataStore& metadata_store, const
                 }),
       dialog_store_(context_, token_key_),
       port_pool_(context_.scheduler, network, metadata_store, context_.membership.GetSelf().identity,
-                 CreatePortSeed(context_, token_key_)),
+                 handoff.rtp_ports, CreatePortSeed(context_, token_key_)),
       standby_(
           context_, handoff,
           [this](RoomRecord record, std::optional<NodeIdentity> relay_node, RtpPortPool::Reservation ports) {

@@ -22,6 +22,7 @@ struct RoomCopy {
 struct RoomHandoff {
   std::vector<RoomCopy> copies;
   SentDials sent_dials;
+  PortQuarantine rtp_ports;
 };
 
 // Takes over the rooms of other nodes. Each takeover is a ClaimDialog command, and continues the dialog that

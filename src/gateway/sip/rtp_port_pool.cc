@@ -33,14 +33,14 @@ int CountAnnouncedPairs(const AnnouncedPorts& ports, int first_pair, int pair_co
 }  // namespace
 
 RtpPortPool::RtpPortPool(Scheduler& scheduler, const RoomNetwork& network, MetadataStore& metadata_store,
-                         NodeIdentity self, uint64_t random_seed)
+                         NodeIdentity self, PortQuarantine& ports, uint64_t random_seed)
     : scheduler_(scheduler),
       network_(network),
       first_range_pair_((network.rtp_ports.first + 1) / 2),
       range_pair_count_((network.rtp_ports.last + 1) / 2 - first_range_pair_),
       idle_pair_count_(std::min(kMaxIdlePairCount, range_pair_count_ / kRangePairsPerIdlePair)),
       random_engine_(random_seed),
-      announced_ports_(scheduler, metadata_store, self, [this] {
+      announced_ports_(scheduler, metadata_store, self, ports, [this] {
         // Each restart quarantines the idle pairs, so a node that keeps restarting would use up the range.
         if (CountAnnouncedPairs(announced_ports_, first_range_pair_, range_pair_count_) <
             range_pair_count_ / kRangePairsPerAnnouncedPair)

@@ -39,7 +39,7 @@ class RtpPortPool {
 
   // `random_seed` is secret, and differs between incarnations.
   RtpPortPool(Scheduler& scheduler, const RoomNetwork& network, MetadataStore& metadata_store,
-              NodeIdentity self, uint64_t random_seed);
+              NodeIdentity self, PortQuarantine& ports, uint64_t random_seed);
 
   // Observes `pair_count` pairs for takeovers, as far as the range allows. Each call binds or closes a
   // bounded number, so repeat it while it returns true, which means that there are such pairs.

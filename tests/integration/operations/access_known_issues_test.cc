@@ -20,8 +20,13 @@ class AccessKnownIssueTest : public ApiTest {
   std::deque<ScriptedRoom> rooms_;
 };
 
+class RestoredPortQuarantineTest : public AccessKnownIssueTest {
+ protected:
+  size_t CountReusedPorts(bool restarts_node);
+};
+
 // A random choice among the 5,000 pairs reuses about 8 of the 100 ports.
-TEST_F(AccessKnownIssueTest, RestoreKeepsTheQuarantineOfRtpPorts) {
+size_t RestoredPortQuarantineTest::CountReusedPorts(bool restarts_node) {
   const auto dial = [](ScriptedRoom& room, const CallId& call_id) {
     return ParseSipDescription(room.Dial(0, call_id).body)->streams[MediaKind::kAudio]->rtp_address.port;
   };
@@ -32,7 +37,9 @@ TEST_F(AccessKnownIssueTest, RestoreKeepsTheQuarantineOfRtpPorts) {
     ports.insert(dial(rooms_.emplace_back(world_, cluster_, sdp), "first"));
     rooms_.back().admitted_node = SocketAddress();
   }
+  if (restarts_node) cluster_.KillNode(0);
   RestoreBackup(backup);
+  if (restarts_node) RestartAllNodes(EventDisk::kKept);
   ClusterKeys keys = cluster_.GetEndpoints().keys;
   keys.token_key = std::string(32, 'n');
   cluster_.ReplaceKeys(keys);
@@ -42,7 +49,15 @@ TEST_F(AccessKnownIssueTest, RestoreKeepsTheQuarantineOfRtpPorts) {
     reused_count += ports.count(dial(room, "second"));
     room.SendRequest(room.CreateRequest("BYE"));
   }
-  ExpectKnownIssue("OPEN-17", reused_count == 0);
+  return reused_count;
+}
+
+TEST_F(RestoredPortQuarantineTest, RunningNodeReusesNoPort) {
+  EXPECT_EQ(CountReusedPorts(/*restarts_node=*/false), 0);
+}
+
+TEST_F(RestoredPortQuarantineTest, KnownIssueRestartedNodeReusesNoPort) {
+  ExpectKnownIssue("OPEN-17", CountReusedPorts(/*restarts_node=*/true) == 0);
 }
 
 TEST_F(AccessKnownIssueTest, RemovalAfterARestoreReachesNodesOfTheEarlierGeneration) {

@@ -1,0 +1,12 @@
+# OPEN-17: a restore of etcd ended the quarantine of RTP ports
+
+Found by a model tester who read the manual. In the simulator, new rooms got ports of rooms that had never confirmed their end.
+
+**Cause.** Each incarnation read the list from etcd, and the backup lacks the latest ports.
+
+**Fix.** The list outlives the incarnation in the process, and is merged with the stored one.
+
+**Test.** `RestoredPortQuarantineTest.RunningNodeReusesNoPort`.
+
+**Open.** A process that restarts around the restore has neither list: `KnownIssueRestartedNodeReusesNoPort`. Setting its whole range aside would refuse all rooms for a day.
+The limit of 24 hours and the entry screen's ports stay too. [LEAK-8](leak_8_reused_rtp_port.md) shows how longer quarantines became a denial of service.
