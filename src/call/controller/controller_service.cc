@@ -341,7 +341,9 @@ void ControllerService::RegisterCommandHandlers() {
                           coordinator.FindRecord()->settings.FindEviction(request.participant)});
       }));
   registrations_.push_back(messenger.RegisterRequestHandler<SetRecordingRequest>(
-      [this](const MessageSender& sender, const SetRecordingRequest& request, const auto& responder) {
+      [this](const MessageSender& sender, SetRecordingRequest request, const auto& responder) {
+        if (context_.membership.IsRemote(sender.id))
+          request.time = context_.scheduler.GetWallTime() - request.age;
         const Result<CallCoordinator*> coordinator = GetCoordinator(request.call_id, sender);
         coordinator ? SetRecording(request, responder) : responder(coordinator.GetError());
       }));

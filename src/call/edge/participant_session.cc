@@ -354,13 +354,15 @@ void ParticipantSession::PublishData(DataMessage message,
 }
 
 void ParticipantSession::SetRecording(bool is_enabled, const std::function<void(const Status&)>& callback) {
-  const SetRecordingRequest request{call_.GetCallId(), is_enabled, context_.scheduler.GetWallTime(),
-                                    participant_.id};
-  RunWhenAdmitted([this, request, callback](const Status& access) {
-    if (!access) return callback(access);
-    context_.messenger.Call(call_.GetControllerLink().GetControllerId(), request, kRecordingTimeout,
-                            callback);
-  });
+  SetRecordingRequest request{call_.GetCallId(), is_enabled, context_.scheduler.GetWallTime(),
+                              participant_.id};
+  RunWhenAdmitted(
+      [this, request, arrival_time = context_.scheduler.GetNow(), callback](const Status& access) mutable {
+        if (!access) return callback(access);
+        request.age = context_.scheduler.GetNow() - arrival_time;
+        context_.messenger.Call(call_.GetControllerLink().GetControllerId(), request, kRecordingTimeout,
+                                callback);
+      });
 }
 
 void ParticipantSession::Moderate(ModeratorRequest request, const ModeratorCallback& callback) {

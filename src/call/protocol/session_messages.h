@@ -114,8 +114,10 @@ struct SetRecordingRequest {
   bool is_enabled = false;
   WallTime time;  // When the edge received it.
   ParticipantId participant_id{};
+  // Since `time`, when the edge sent it. Another cell uses this, because its clock can differ.
+  TimeDelta age{};
 
-  RONDE_SERIALIZE(call_id, is_enabled, time, participant_id)
+  RONDE_SERIALIZE(call_id, is_enabled, time, participant_id, age)
 };
 
 }  // namespace ronde
