@@ -265,6 +265,16 @@ TEST_F(SpeechCoverageTest, DrainsOfTheControllerAndAnEdgeLeaveNoGap) {
   ExpectStopWithoutSpeechGap();
 }
 
+TEST_F(SpeechCoverageTest, KnownIssueADrainThatAMutedClientOutlastsLeavesNoGap) {
+  Join("alice", controller_index_);
+  JoinMuted(edge_index_);
+  StartRecording();
+  cluster_.DrainNode(edge_index_);
+  world_.RunFor(25s);
+  EXPECT_EQ(RequestJson("POST", path_ + "/stop").at("state"), "stopped");
+  ExpectKnownIssue("SPEECH-3", RequestJson("GET", path_).at("speech_gaps").as_array().empty());
+}
+
 // The only participant's connection is lost for so long that its composite has stopped.
 class UnconfirmedResumeTest : public SpeechCoverageTest {
  protected:
