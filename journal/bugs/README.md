@@ -46,11 +46,29 @@
 - [CORE-76: a full etcd and a short disk fault stopped a writer](calls/core_76_refused_write_set.md)
 - [CORE-77: the listing answered `ok` for an active recording with a gap](calls/core_77_open_ledger_health.md)
 - [CORE-78: a recording that lost its controller gets no slot](calls/core_78_recording_loses_slot.md)
+- [CONN-2: a stream that was live most of the time failed](calls/conn_2_live_stream_fails.md)
+- [GATE-15: a WHEP request that got 400 ended the session of its identity](calls/gate_15_refused_whep_replaces_session.md)
+- [LOAD-1: one call filled etcd](calls/load_1_one_call_fills_etcd.md)
+- [LOAD-2: leaves during an outage became timeouts](calls/load_2_leaves_become_timeouts.md)
+- [LOAD-3: concurrent admissions stalled other calls](calls/load_3_host_changes_stall_other_calls.md)
+- [LOAD-7: 2,048 changes in 10 s blocked a removal](calls/load_7_change_rate_blocks_removal.md)
+- [READ-10: a refused join ended the connection of its identity](calls/read_10_refused_join_replaces_session.md)
+- [READ-13: after `ttl_s`, reads forgot a lock and a removal that joins enforced](calls/read_13_expired_settings.md)
+- [WEB-10, WEB-11, WEB-12: people who may return were locked out](calls/web_10_11_12_locked_out.md)
+- [WEB-8: the size of the overrides blocked a removal](calls/web_8_size_limit_blocks_removal.md)
 
 ## Cells
 
 - [Losses and wrong answers of cells](cells/losses_and_wrong_answers.md)
 - [SYNC-1: recorded speech played before its picture](cells/sync_1_queued_picture.md)
+- [READ-11: a join or leave whose controller failed was never copied to the partner](cells/read_11_commit_never_copied.md)
+- [READ-12: a takeover forgot a confirmed dial, whose repetition rang the room again](cells/read_12_dial_rings_twice.md)
+- [REGION-15: a host in a cell whose clock was behind could not stop the recording](cells/region_15_clock_offset_refuses_stop.md)
+- [REGION-17: after a late takeover, the next meeting was recorded](cells/region_17_late_takeover_records_next_meeting.md)
+- [REGION-18: a reload whose first join preceded a takeover was not recorded](cells/region_18_reload_before_takeover.md)
+- [REGION-1: a call's next meeting in a new home had no composite](cells/region_1_epoch_of_earlier_home.md)
+- [REGION-2: a takeover undid a recording's confirmed stop](cells/region_2_repeated_stop.md)
+- [REGION-6: after a takeover or a move between cells, clients dropped all data messages](cells/region_6_sequencer_of_two_cells.md)
 
 ## Clients
 
@@ -98,6 +116,14 @@
 - [SDK-4: a mute outlasted a new join](clients/sdk_4_stale_mute.md)
 - [SDK-5: the SDK dropped a participant who resumed in time](clients/sdk_5_slow_resume.md)
 - [`isMediaConnected` stayed true with media blocked](clients/sdk_6_blocked_media.md)
+- [CONN-12: the server package gave up on a stop just before the node answered](clients/conn_12_package_timeout.md)
+- [CONN-9: a disconnected room opened the camera, and never released it](clients/conn_9_device_after_disconnect.md)
+- [GATE-16: a guest who was sent to wait during a handover got the roster back](clients/gate_16_roster_after_handover.md)
+- [LOAD-5: the roster omitted participants who never left](clients/load_5_roster_omits_participants.md)
+- [LOAD-6: participant lists filled a phone's link](clients/load_6_lists_fill_phone_link.md)
+- [PAGE-6, PAGE-7, PAGE-9 to 12: faults of the meeting page](clients/page_6_meeting_page.md)
+- [READ-8: a client that got another's released address lost its uplink](clients/read_8_reused_client_address.md)
+- [USE-4, USE-5, USE-7, HOST-3: a moderator or a moved participant was not told what had happened](clients/use_4_outcomes_of_moderation.md)
 
 ## Crashes
 
@@ -108,6 +134,12 @@
 - [CRASH-5: a stored enum value of a later release aborted the node](crashes/crash_5_unknown_enum_value.md)
 - [CRASH-6: a monitor kept a dead node for good](crashes/crash_6_compacted_deletion.md)
 - [CRASH-7: a decommission and a drain never ended](crashes/crash_7_maintenance_never_ends.md)
+- [BOUND-3: one moderator filled etcd through invented breakouts](crashes/bound_3_invented_breakouts.md)
+- [LOAD-8: the holder of a playback link exhausted a node's memory](crashes/load_8_unread_responses.md)
+- [OPEN-50: a media thread without CPU time for 1.2 s aborts the node](crashes/open_50_stalled_media_thread.md)
+- [READ-1: one signalling message with `1e999` aborted a node](crashes/read_1_infinite_number.md)
+- [READ-2: a sender of a few kbit/s took 1 GiB of the encoder's node](crashes/read_2_decoder_memory.md)
+- [SPEC-1: a static screen of 3840 x 2456 aborted its node](crashes/spec_1_still_picture_size.md)
 
 ## Known issues
 
@@ -171,6 +203,7 @@
 - [Known issue 5.9: kill during drain](known_issues/known_5_9_kill_during_drain.md)
 - [Known issue 6.5: a viewer waits for a periodic keyframe](known_issues/known_6_5_viewer_waits_for_keyframe.md)
 - [Known issue 6.8: a queue was taken for a slow clock (partly fixed)](known_issues/known_6_8_queue_taken_for_slow_clock.md)
+- [OPEN-18 and OPEN-21 to 24: removals and restrictions that do not hold](known_issues/open_18_21_24_access.md)
 
 ## Operations
 
@@ -223,6 +256,16 @@
 - [STATUS-6: the health ignored failed nodes that were not revoked](operations/status_6_unrevoked_nodes.md)
 - [STATUS-7: a corrupt copy was logged without end](operations/status_7_corruption_log.md)
 - [UPGRADE-1 and UPGRADE-2: two losses beside nodes of 0.2.0 (partly fixed)](operations/upgrade_1_2_losses_beside_0_2_0.md)
+- [ADMIN-12 and OPS-7: `restore_times_us` omitted restores](operations/admin_12_ops_7_restore_times.md)
+- [ADMIN-13: a byte order mark became part of a secret](operations/admin_13_secret_with_byte_order_mark.md)
+- [ADMIN-1: one full disk made the cluster fill the others](operations/admin_1_full_disk_fills_others.md)
+- [ADMIN-5: after a restore, a scoped key's tokens without `iat` were refused permanently](operations/admin_5_scoped_tokens_after_restore.md)
+- [GATE-13: chunked requests got 429 from 8 per second on](operations/gate_13_chunked_requests.md)
+- [OPS-2: one node's restart made retention count a step of the clocks](operations/ops_2_restart_forgets_clock_step.md)
+- [OPS-5, CORE-102: a hung disk was never reported, and its node's decommission never ended](operations/ops_5_hung_disk.md)
+- [OPS-6: one full disk kept another node's decommission from ending](operations/ops_6_full_disk_blocks_decommission.md)
+- [READ-9: usage counted an outage of all nodes](operations/read_9_usage_counts_outage.md)
+- [SPEC-8: batches ignored etcd's quota](operations/spec_8_batches_ignore_quota.md)
 
 ## Privacy
 
@@ -246,6 +289,36 @@
 - [LEAK-7: a participant listened on after leaving](privacy/leak_7_unlisted_listener.md)
 - [LEAK-8: two calls heard each other through a reused RTP port](privacy/leak_8_reused_rtp_port.md)
 - [LEAK-9: an ended screen share was replayed](privacy/leak_9_ended_share_replayed.md)
+- [ADMIN-10: a cell was retired before it had deleted a recording's objects](privacy/admin_10_retired_cell_keeps_objects.md)
+- [ADMIN-14: a restore of the directory and all cells brought a revoked short PIN back](privacy/admin_14_restore_revives_short_pin.md)
+- [ADMIN-17: a node without `cell` confirmed a revocation that had no effect](privacy/admin_17_node_without_cell.md)
+- [ADMIN-4: after a restore, a removed participant joined through another cell](privacy/admin_4_token_through_other_cell.md)
+- [ADMIN-8: concurrent commands lost each other's changes to the key file](privacy/admin_8_concurrent_key_edits.md)
+- [An admission reached the edge before the end of the recording](privacy/admission_precedes_end_of_recording.md)
+- [CONN-3: a telephone that presses `*6` while its node is cut off stays audible (open)](privacy/conn_3_mute_during_takeover.md)
+- [CONN-4: a removed room returned with its PIN after 24 hours](privacy/conn_4_removal_expires_before_pin.md)
+- [CORE-103: a minute after a meeting, a removal no longer covered the tokens and PINs that were used](privacy/core_103_removal_after_the_meeting.md)
+- [GATE-12: a participant could derive a caller's withheld number](privacy/gate_12_withheld_number.md)
+- [GATE-3, MEET-4: a waiting guest carried a stream or a recording into the next meeting](privacy/gate_3_meet_4_waiting_guest_continues_meeting.md)
+- [GATE-4: allowing a source turned a telephone's microphone on](privacy/gate_4_permission_opens_microphone.md)
+- [GATE-5, GATE-14: a telephone missed the notice of a stream or an audio feed](privacy/gate_5_14_notice_not_heard.md)
+- [GATE-8: a NUL in a dialled URI passed the destination list, and injected SIP requests](privacy/gate_8_nul_in_dialled_uri.md)
+- [GATE-9: with over 16 PINs in a call, a removal left some valid](privacy/gate_9_many_pins.md)
+- [OPEN-16: a restore left a removed room's long PIN and credentials valid](privacy/open_16_sip_secrets_after_restore.md)
+- [OPEN-17: a restore of etcd ended the quarantine of RTP ports](privacy/open_17_port_quarantine_after_restore.md)
+- [OPEN-20: a new viewer got video and slides from before its admission](privacy/open_20_video_from_before_admission.md)
+- [OPEN-25: the lobby of an empty call did not show its audio feed](privacy/open_25_lobby_omits_feed.md)
+- [OPEN-26: a callee that named the trunk's realm got a digest of its password](privacy/open_26_trunk_digest.md)
+- [READ-6, STREAM-1: a live stream broadcast the next meeting](privacy/read_6_stream_1_next_meeting_streamed.md)
+- [READ-7: a stream went on after its stop had answered 200](privacy/read_7_stopped_stream_continues.md)
+- [SPEC-2: a `sips:` dial sent plain media if the answer had no SRTP](privacy/spec_2_answer_without_srtp.md)
+- [SPEC-4: objects in a former bucket of another region were never deleted](privacy/spec_4_former_bucket_in_other_region.md)
+- [USE-2, USE-3, PAGE-1, PAGE-3, PAGE-8, WEB-3, WEB-7, WEB-9: a host's change stopped at the breakout](privacy/use_2_changes_across_breakouts.md)
+- [WEB-1: an abandoned request undid a later change](privacy/web_1_abandoned_request_undoes_change.md)
+- [WEB-2: a resume token from before a move outlived the leave](privacy/web_2_resume_token_after_move.md)
+- [WEB-4, PAGE-4: what was written in a breakout arrived in the main call](privacy/web_4_requests_cross_move.md)
+- [WEB-5, PAGE-2, PAGE-5: the lobby and the waiting room described another entry than the real one](privacy/web_5_lobby_and_waiting_room_notices.md)
+- [WEB-6: "admit all" admitted an absent identity](privacy/web_6_admit_all_admits_absent_identity.md)
 
 ## Recordings
 
@@ -269,6 +342,48 @@
 - [LOSS-8: the mix played speakers in turns](recordings/loss_8_mix_serializes_speakers.md)
 - [LOSS-9: a silent phone counted as lost](recordings/loss_9_silent_room.md)
 - [Speech that an interrupted edge dropped had no marker](recordings/speech_dropped_while_interrupted.md)
+- [ADMIN-2: a restore without a backup lost old uploaded recordings](recordings/admin_2_restore_loses_uploads.md)
+- [ADMIN-3: a partial export of tracks exited with 0](recordings/admin_3_partial_tracks.md)
+- [CONN-5 to CONN-8, CONN-10, CONN-11: a mute shifted the later speech](recordings/conn_5_paused_clock_in_mute.md)
+- [CORE-101, OPS-1: a slow disk let unsaved speech grow without bound](recordings/core_101_slow_disk_backlog.md)
+- [CORE-104: an abandoned join gave a complete recording a false gap](recordings/core_104_cancelled_join_backdates_recording.md)
+- [CORE-105: a stop during an uplink stall loses speech without a marker (open)](recordings/core_105_stop_during_stall.md)
+- [DASH-2: the dashboard showed no speech gaps](recordings/dash_2_speech_gaps.md)
+- [DASH-4: the dashboard called a damaged recording degraded](recordings/dash_4_damaged_recording.md)
+- [FIELD-11: a phone with a fast RTP clock was not recorded](recordings/field_11_fast_audio_clock.md)
+- [FIELD-12: a camera with a constant RTP clock was a still picture](recordings/field_12_stalled_video_clock.md)
+- [FIELD-1: an invalid SEI message made a camera undecodable](recordings/field_1_invalid_sei.md)
+- [FIELD-2: a valid reference reset froze H.264](recordings/field_2_reference_reset.md)
+- [GATE-1: a drain dropped a room's speech](recordings/gate_1_drain_dropped_room_speech.md)
+- [CORE-101: speech that was not being saved left `health` at `ok`](recordings/late_track_ledger_is_not_reported.md)
+- [LOAD-10: stops failed when all calls ended at once](recordings/load_10_stops_behind_leaves.md)
+- [LOAD-9: speakers who entered and left exhausted etcd's memory](recordings/load_9_ledger_per_entry.md)
+- [MEET-10, MEET-11: a stop, a reload or a restart cancelled the marker of a failed node's speech](recordings/meet_10_stop_cancels_speech_marker.md)
+- [MEET-1: an edge discarded speech until it heard of the start](recordings/meet_1_late_notice_of_start.md)
+- [MEET-2: speech before a resume's admission was discarded](recordings/meet_2_pending_resume.md)
+- [MEET-3: a delayed end stopped a later recording](recordings/meet_3_delayed_end.md)
+- [MEET-5, GATE-2, MEET-6: a waiting guest used up a recording and a stream, or caused `not_saving`](recordings/meet_5_6_gate_2_waiting_guest_starts_meeting.md)
+- [MEET-7: a stop answered `stopped` while a node still held unsaved speech](recordings/meet_7_stop_precedes_track_ledger.md)
+- [MEET-8: a track omitted overlapping speech](recordings/meet_8_track_dropped_overlap.md)
+- [MEET-9: a stop after an outage of etcd discarded all buffered video](recordings/meet_9_stop_discards_buffered_video.md)
+- [OPEN-11, OPEN-12, OPEN-30, OPEN-36: what playback still omits or shifts (open)](recordings/open_11_speech_before_first_frame.md)
+- [OPEN-32, OPEN-34 and OPEN-8 (not fixed)](recordings/open_32_34_8_not_fixed.md)
+- [OPEN-39: a recording is `incomplete` although nothing is missing (not fixable)](recordings/open_39_false_speech_gap.md)
+- [OPEN-3: a resume that no node could commit or hand over (partly fixed)](recordings/open_3_resume_within_four_seconds.md)
+- [OPEN-40: the 32nd undecodable interval never ended](recordings/open_40_undecodable_intervals.md)
+- [OPEN-6: a start with two live nodes was accepted](recordings/open_6_start_with_two_nodes.md)
+- [OPS-3: after one start without their volumes, nodes deleted all three intact copies](recordings/ops_3_start_without_volumes.md)
+- [READ-3: a reload during an outage of etcd ended the recording](recordings/read_3_reload_during_outage.md)
+- [READ-4: speech after an unreported unmute was lost without a marker](recordings/read_4_unreported_unmute.md)
+- [READ-5: a clock that is 0.3% fast lost single packets](recordings/read_5_fast_clock_deleted_speech.md)
+- [REGION-10, OPEN-5: only the first 3 s of a cut between cells were marked](recordings/region_10_long_cut.md)
+- [REGION-11: a takeover removed saved speech](recordings/region_11_estimated_stop_cut_speech.md)
+- [REGION-14: an audio feed omitted a cell whose clock is behind](recordings/region_14_feed_clock_skew.md)
+- [REGION-16: speech that waited in the transport was recorded late](recordings/region_16_delayed_batch.md)
+- [REGION-8: a short link loss at a stop deleted remote speech](recordings/region_8_stop_drops_remote_speech.md)
+- [REGION-9: a remote edge saved nothing until it heard of the start](recordings/region_9_remote_notice_of_start.md)
+- [SPEECH-3: a drain that reaches its timeout makes a complete recording `incomplete` (open)](recordings/speech_3_drain_timeout.md)
+- [USE-1: a host's visit to a breakout ended the recording and the stream](recordings/use_1_breakout_ends_recording.md)
 
 ## Regressions
 
@@ -328,6 +443,8 @@
 - [FIX-95: a stay got `joined` and `left` twice](regressions/fix_95_repeated_stay.md)
 - [FIX-96: a replaced stay was announced after its successor had left (partly fixed)](regressions/fix_96_lost_stay_after_successor.md)
 - [FIX-97: monitors with an outdated cluster size revoke nobody](regressions/fix_97_outdated_cluster_size.md)
+- [BOUND-1: long playback queries stalled a node's main thread](regressions/bound_1_long_playback_queries.md)
+- [HOSTING-1, 4, 6 and 7: gaps in the first version of the breakout updates](regressions/hosting_1_prepared_moderators_and_rounds.md)
 
 ## Rooms
 
@@ -345,6 +462,7 @@
 - [ROOM-7: Opus without its negotiated audio level was silent](rooms/room_7_absent_audio_level.md)
 - [ROOM-8: speech was lost when audio timestamps stepped back](rooms/room_8_audio_timestamp_step.md)
 - [ROOM-9: keys of a PIN were lost or doubled](rooms/room_9_pin_keys.md)
+- [OPEN-48: repeated crashes quarantine all RTP ports](rooms/open_48_quarantined_ports.md)
 
 ## Simulation
 
@@ -357,6 +475,7 @@
 - [SIM-7: a waiting recording outlasts a meeting that nobody joined](simulation/sim_7_crash_during_first_joins.md)
 - [SIM-8: a recording ends before its stop without a marker](simulation/sim_8_leave_during_pause_of_all_nodes.md)
 - [SIM-9: a phone's view of a room does not resume without a slot](simulation/sim_9_phone_without_slot.md)
+- [CHECK-5, CHECK-6, CHECK-10: the recording checks skipped too much](simulation/check_5_6_10_speech_check.md)
 
 ## Timing
 
@@ -372,6 +491,8 @@
 - [TIME-7: rooms and ICE-TCP did not count towards the link](timing/time_7_uncounted_sockets.md)
 - [TIME-8: a standby without ports claimed rooms and hung them up](timing/time_8_standby_without_ports.md)
 - [TIME-9: placement chose nodes that refuse](timing/time_9_unpublished_loads.md)
+- [BOUND-2: four requests with one link delayed another recording's playback](timing/bound_2_link_delays_other_playback.md)
+- [LOAD-4: HLS viewers put gaps in another call's recording](timing/load_4_playback_stalls_composites.md)
 
 ## Webhooks
 
@@ -380,3 +501,6 @@
 - [HOOK-3: the next meeting had no `call.started`](webhooks/hook_3_stale_copy.md)
 - [HOOK-4: leaves were reported as `timeout`](webhooks/hook_4_two_drains.md)
 - [HOOK-5: a brief or deleted recording lacked events](webhooks/hook_5_brief_recording.md)
+- [CONN-1, OPS-4: after an outage, a timeout got the time of somebody's later leave](webhooks/conn_1_ops_4_order_of_departures.md)
+- [LEAD-9: an unreadable page stopped the webhooks of other tenants](webhooks/lead_9_unreadable_page_blocks_tenants.md)
+- [OPEN-51: the outbox grew in etcd while no page could be written](webhooks/open_51_outbox_fills_etcd.md)

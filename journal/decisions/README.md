@@ -8,6 +8,7 @@
 - [Bandwidth estimation for unpaced, layered video](bandwidth_estimation.md)
 - [Baseline](baseline.md)
 - [Comparison with the baseline](baseline_comparison.md)
+- [A main call's changes in its breakouts](breakout_updates.md)
 - [The browser client, and what Chromium exposed](browser_client.md)
 - [The SDK: subscriptions, the participant list, and what real browsers exposed](browser_sdk.md)
 - [Calls on one media thread](call_affinity.md)
@@ -20,6 +21,7 @@
 - [Tests that the call state and the track ledgers replaced](call_state_changed_tests.md)
 - [One checker for joins, API answers, webhooks and recordings](call_state_checker.md)
 - [What etcd commits for the call state](call_state_on_etcd.md)
+- [Bounding what one call costs etcd and the control channel](call_write_cost.md)
 - [Moving the calls of a lost cell](cell_takeover.md)
 - [Tests and checks that changed since 0.2.0](changed_tests.md)
 - [Review of the changed checks](check_review.md)
@@ -31,11 +33,13 @@
 - [Hand the call state from controller to controller through the edges](controller_handover.md)
 - [What the fixes of 0.2.1 cost together](cost_of_correctness_fixes.md)
 - [The dashboard and the page of `--html`](dashboard.md)
+- [Limits on the memory and pixel rate of one source](decoder_limits.md)
 - [A delayed stop stopped a later recording](delayed_stop_of_later_recording.md)
 - [Following the deployment guide](deployment_guide.md)
 - [Streams that browsers never send](device_streams.md)
 - [Dialling out without ringing twice](dial_out.md)
 - [Frames that the sender discards](discarded_frames.md)
+- [Every accepted packet is saved or marked](discarded_speech.md)
 - [Drain and decommission](drain.md)
 - [The entry screen and short PINs](entry_screen.md)
 - [gRPC to etcd](etcd_grpc.md)
@@ -77,6 +81,7 @@
 - [Simulating a large cluster with a media sample](media_sampling.md)
 - [Eight cores for one node](media_thread_scaling.md)
 - [Threads of a node, and the tail of the forwarding delay](media_threads.md)
+- [One rule for who is in a meeting](meeting_rule.md)
 - [Memory lead: a retransmission reads a freed frame](memory_discarded_history.md)
 - [Memory per participant, and CPU outside the packet path](memory_per_participant.md)
 - [Keeping etcd out of congestion collapse](metadata_overload.md)
@@ -100,6 +105,7 @@
 - [Cost of the transport between nodes](peer_transport.md)
 - [The cost of decoding, drawing and encoding](pixel_cost.md)
 - [The cores that `ronde plan` asks for](planned_cores.md)
+- [Limits on playback and on unread responses](playback_limits.md)
 - [Presentation to and from rooms](presentation.md)
 - [Forward or transcode: what production systems do](production_systems.md)
 - [Disk images returned a recording that 0.2.0 kept deleted](purged_recording_returns.md)
@@ -121,6 +127,7 @@
 - [A removal covers the credentials that were used (4.3)](removal_covers_credentials.md)
 - [Rendition ownership when a transaction's outcome is unknown](rendition_ownership.md)
 - [The failover reserve counted slots without CPU time](reserve_without_cpu_time.md)
+- [One cutoff for all credentials and all cells](restore_cutoff.md)
 - [A restore of etcd fails closed](restore_fails_closed.md)
 - [After a restore, a deleted old recording was served for long](restore_returns_deleted_recording.md)
 - [Restored checks](restored_checks.md)
@@ -148,6 +155,7 @@
 - [Software encoder: structure and cost](software_encoder.md)
 - [The layout of the tree](source_layout.md)
 - [Publish each spatial layer as its own stream](spatial_layers.md)
+- [Completeness needs proof](speech_coverage.md)
 - [SRTP through takeovers, transfers and drains](srtp_continuity.md)
 - [A node with a stale view, or without etcd](stale_views.md)
 - [Standby connections](standby_transport.md)
@@ -164,6 +172,7 @@
 - [Tests that failed only sometimes](unreliable_tests.md)
 - [The upgrade from 0.2.1](upgrade_to_call_state.md)
 - [Repair of a speaker's lost audio](uplink_audio_repair.md)
+- [Telling an outage from a failover in the usage](usage_heartbeat.md)
 - [Usage that counts nothing twice](usage_meters.md)
 - [Video on lossy links](video_on_lossy_links.md)
 - [Decline video orientation by default](video_orientation.md)
