@@ -108,7 +108,7 @@ add_mutation_test(
   recording/catalog/recording_catalog.cc "if (!completeness) co_return completeness.GetError();" "")
 add_mutation_test(
   token_cutoff integration_test ClusterRestoreTest.RefusesEarlierTokensOnEveryNodeAndAfterRestarts
-  base/auth/tokens.cc "issue_time && *issue_time >= cutoff_time" "issue_time")
+  base/auth/tokens.cc "issue_time && *issue_time >= cutoff_time" "issue_time.has_value()")
 add_mutation_test(
   pin_suspension integration_test SipRestoreTest.SuspendsEachPinOfTheBackupUntilItIsConfirmed
   gateway/sip/short_pin_store.cc "std::max(entry.revision, confirmation_revision) < min_revision_" "false")
@@ -233,7 +233,7 @@ add_random_faults_test(
   ended_session admission call/controller/call_coordinator.cc
   "if (presence_.HasLeft(participant.id)) return Verdict::kEnded;" "return Verdict::kAccepted;")
 add_random_faults_test(end_stops_recording recording call/state/settings_commands.cc
-                       "StopActiveRecording(transition, StopReason::kCallEnded, transition.now);" "")
+                       "EndCallRecording(transition);" "")
 add_random_faults_test(stored_mute moderation call/state/settings_commands.cc "if (command.is_muted)"
                        "if (false)")
 add_random_faults_test(
@@ -266,7 +266,7 @@ add_hosting_test(blocked_egress call/edge/participant_session.cc "egress_->SetBl
                  "egress_->SetBlocked(false);")
 add_hosting_test(forwarded_join call/state/entry_rules.cc "return has_ended && participant.move_number == 0"
                  "return participant.move_number == 0")
-add_hosting_test(lock call/state/entry_rules.cc "policy.is_locked && !is_present" "false")
+add_hosting_test(lock call/state/entry_rules.cc "policy.is_locked && is_new" "false")
 add_hosting_test(participant_limit call/state/entry_rules.cc "record.GetOpenSessionCount() >= "
                  "record.GetOpenSessionCount() > ")
 add_random_faults_test(stored_permissions hosting call/state/host_commands.cc

@@ -33,7 +33,7 @@ TEST(RemoteSpeechReceiverTest, AddsTheWaitInTheTransportToThePacketsAge) {
   StreamRouter router(home.host, *home.messenger, *home.membership, home.counters);
   std::vector<TimeDelta> ages;
   EdgeContext context{home.host, *home.messenger, *home.membership, router, home.counters};
-  context.create_speech_sink = [&] { return std::make_unique<AgeSink>(ages); };
+  context.create_speech_sink = [&](bool) { return std::make_unique<AgeSink>(ages); };
   const RemoteSpeechReceiver receiver(context);
   SpeechBatch batch{.stream_id = 1,
                     .recording_id = CreateRecordingId("call", home.host.GetWallTime(), 0),
