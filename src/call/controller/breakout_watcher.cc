@@ -17,7 +17,8 @@ BreakoutPresence DescribeBreakout(const BreakoutPresenceRequest& request, const 
                                   const PresenceTracker& presence, WallTime now) {
   BreakoutPresence response{.has_head = record.head.sequence != 0};
   for (const std::string& identity : request.identities) {
-    if (const auto series = presence.GetRefusedJoins().FindSeries(identity, now))
+    if (const auto series = presence.GetRefusedJoins().FindSeries(identity, now);
+        series && series->first_time <= request.max_join_time)
       response.has_connected_participant |= now - series->last_time <= kJoinRepeatInterval;
     const SessionRecord* session = record.FindSession(identity);
     if (session == nullptr || session->is_moved) {
@@ -26,6 +27,10 @@ BreakoutPresence DescribeBreakout(const BreakoutPresenceRequest& request, const 
         response.destinations[identity] = move->second.destination;
     } else if (record.IsAdmitted(*session) && !presence.HasLeft(session->id)) {
       const std::optional<Timestamp> loss_time = presence.GetPresence(session->id).loss_time;
+      // Without a report, a connected session has just joined, and a lost one is inherited.
+      const WallTime join_time = presence.FindJoinTime(session->id).value_or(loss_time ? WallTime() : now);
+      const bool is_follower = session->join_sequence && session->join_sequence->IsFollower();
+      if (join_time > request.max_join_time && !(is_follower && request.accepts_late_followers)) continue;
       response.has_connected_participant |= !loss_time;
       if (loss_time)
         response.loss_age =
@@ -49,38 +54,48 @@ BreakoutWatcher::IdentitiesByCall BreakoutWatcher::ListMovedIdentities(const Cal
   return identities;
 }
 
-void BreakoutWatcher::RunMaintenance(IdentitiesByCall identities) {
+void BreakoutWatcher::RunMaintenance(IdentitiesByCall identities, WallTime max_join_time,
+                                     bool accepts_late_followers) {
   if (tasks_.GetTaskCount() > 0) return;
   const Timestamp now = context_.scheduler.GetNow();
   if (identities.empty()) {
     poll_time_ = silence_time_ = loss_time_ = std::nullopt;
+    has_connected_participant_ = false;
     return;
   }
   if (poll_time_ && now - *poll_time_ < kPollInterval) return;
   if (!std::exchange(poll_time_, now)) silence_time_ = now;
-  tasks_.AddTask(PollBreakouts(std::move(identities)), [this](bool is_complete) {
-    silence_time_ = is_complete ? std::nullopt : std::optional(silence_time_.value_or(*poll_time_));
-    on_changed_();
-  });
+  // During an outage of etcd, the meeting's last leave does not include this presence.
+  if (presence_time_) max_join_time = std::max(max_join_time, *presence_time_ + kRejoinTimeout);
+  tasks_.AddTask(
+      PollBreakouts(std::move(identities), max_join_time, accepts_late_followers), [this](bool is_complete) {
+        if (is_complete) answered_poll_time_ = poll_time_;
+        silence_time_ = is_complete ? std::nullopt : std::optional(silence_time_.value_or(*poll_time_));
+        on_changed_();
+      });
 }
 
-Task<bool> BreakoutWatcher::PollBreakouts(IdentitiesByCall identities) {
+Task<bool> BreakoutWatcher::PollBreakouts(IdentitiesByCall identities, WallTime max_join_time,
+                                          bool accepts_late_followers) {
   using Answer = std::pair<CallId, Result<BreakoutPresence>>;
   const Membership& membership = context_.membership;
   std::set<std::pair<CallId, std::string>> visited;
   std::optional<Timestamp> loss_time;
+  bool has_connected_participant = false;
   bool is_complete = true;
   while (!identities.empty()) {
     Channel<Answer> answers;
     const size_t request_count = identities.size();
     for (auto& [call_id, call_identities] : std::exchange(identities, {})) {
       const NodeId node_id = FindCallController(membership, call_id).id;
-      context_.messenger.Call(node_id, BreakoutPresenceRequest{call_id, std::move(call_identities)},
-                              BreakoutPresenceRequest::kTimeout + 2 * membership.GetRoundTrip(node_id),
-                              [breakout_id = call_id, callback = answers.CreateCallback()](
-                                  Result<BreakoutPresence> response) mutable {
-                                callback(Answer(breakout_id, std::move(response)));
-                              });
+      context_.messenger.Call(
+          node_id,
+          BreakoutPresenceRequest{call_id, std::move(call_identities), max_join_time, accepts_late_followers},
+          BreakoutPresenceRequest::kTimeout + 2 * membership.GetRoundTrip(node_id),
+          [breakout_id = call_id,
+           callback = answers.CreateCallback()](Result<BreakoutPresence> response) mutable {
+            callback(Answer(breakout_id, std::move(response)));
+          });
     }
     for (size_t index = 0; index < request_count; ++index) {
       const Answer answer = co_await answers.Receive();
@@ -89,6 +104,7 @@ Task<bool> BreakoutWatcher::PollBreakouts(IdentitiesByCall identities) {
       if (!response) continue;
       if (!response->has_head && membership.GetRemoteNodes() != nullptr)
         membership.GetRemoteNodes()->RefreshHome(answer.first);
+      has_connected_participant |= response->has_connected_participant;
       if (response->has_connected_participant) presence_time_ = context_.scheduler.GetWallTime();
       if (response->loss_age)
         loss_time = std::max(loss_time, std::optional(context_.scheduler.GetNow() - *response->loss_age));
@@ -99,11 +115,16 @@ Task<bool> BreakoutWatcher::PollBreakouts(IdentitiesByCall identities) {
     }
   }
   loss_time_ = loss_time;
+  has_connected_participant_ = has_connected_participant;
   co_return is_complete;
 }
 
 bool BreakoutWatcher::IsPresenceKnown() const {
   return poll_time_ && (!silence_time_ || context_.scheduler.GetNow() - *silence_time_ >= kResumeGracePeriod);
+}
+
+bool BreakoutWatcher::IsPresenceKnownSince(Timestamp time) const {
+  return IsPresenceKnown() && (silence_time_ || answered_poll_time_ >= time);
 }
 
 bool BreakoutWatcher::HasRecentLoss(TimeDelta timeout) const {

@@ -27,8 +27,12 @@ struct BreakoutPresenceRequest {
 
   CallId call_id;
   std::set<std::string> identities;
+  // A session that has joined after this time belongs to a later meeting, and is not reported.
+  WallTime max_join_time;
+  // Whether a session that has followed a move is reported whenever it has joined, like a resume.
+  bool accepts_late_followers = false;
 
-  RONDE_SERIALIZE(call_id, identities)
+  RONDE_SERIALIZE(call_id, identities, max_join_time, accepts_late_followers)
 };
 
 // Answers that request from the breakout's `record` and `presence`.
@@ -45,19 +49,24 @@ class BreakoutWatcher {
 
   // Returns the identities that moves before `end_sequence` have taken to breakouts.
   IdentitiesByCall ListMovedIdentities(const CallRecord& record, uint64_t end_sequence) const;
-  // Call a few times per second. Without identities, the polling stops.
-  void RunMaintenance(IdentitiesByCall identities);
+  // Call a few times per second. Without identities, the polling stops. See BreakoutPresenceRequest for the
+  // other parameters.
+  void RunMaintenance(IdentitiesByCall identities, WallTime max_join_time, bool accepts_late_followers);
 
   // When a participant was last known to be connected to a breakout.
   std::optional<WallTime> FindPresenceTime() const { return presence_time_; }
   // False before the first poll, and for the first seconds in which a breakout does not answer.
   bool IsPresenceKnown() const;
+  // Likewise, but also false until a poll that began at or after `time` has been answered.
+  bool IsPresenceKnownSince(Timestamp time) const;
+  // Whether the last poll has found a connected participant.
+  bool HasConnectedParticipant() const { return has_connected_participant_; }
   // Whether a participant may have lost its connection within `timeout`. A breakout's silence is a loss.
   bool HasRecentLoss(TimeDelta timeout) const;
 
  private:
   // Follows the moves between breakouts. Returns false if one has not answered.
-  Task<bool> PollBreakouts(IdentitiesByCall identities);
+  Task<bool> PollBreakouts(IdentitiesByCall identities, WallTime max_join_time, bool accepts_late_followers);
 
   const ControllerContext& context_;
   const CallId& call_id_;
@@ -65,6 +74,9 @@ class BreakoutWatcher {
   std::optional<Timestamp> poll_time_;  // Absent while nothing is polled.
   // The start of the first poll since the last one that every breakout has answered.
   std::optional<Timestamp> silence_time_;
+  std::optional<Timestamp>
+      answered_poll_time_;  // The start of the last poll that every breakout has answered.
+  bool has_connected_participant_ = false;
   std::optional<Timestamp> loss_time_;
   std::optional<WallTime> presence_time_;
   TaskSet tasks_;

@@ -465,7 +465,7 @@ void CallCoordinator::StartRecordingRequest() {
     const auto create_command = [this, recording_id, time = start.request.time,
                                  requester = start.requester](const CallRecord& record) {
       return CallCommand{BeginRecording{recording_id, time, requester, meeting_.HasParticipants(record),
-                                        monitor_.HasMedia(), meeting_.FindSettledAbsence(record),
+                                        monitor_.HasMedia(), meeting_.FindAbsenceForStart(record),
                                         speech_coverage_.ListUnconfirmedEdges(recording_id)}};
     };
     status ? AddCommand(start.request, start.deadline, create_command, std::move(start.callback))
@@ -478,14 +478,15 @@ Task<Status> CallCoordinator::PrepareStart(RecordingId recording_id, Timestamp d
   if (call_id_ == kArchiveCallId)
     co_return Error{ErrorCode::kInvalidArgument, fmt::format("call_id={} is reserved", call_id_)};
   // It counts from the request's arrival, so that waiting starts fail together while etcd is down.
-  const Timestamp read_deadline = recording_requests_.front().arrival_time + kCommitTimeout;
-  while (FindRecord() == nullptr || !meeting_.IsPresenceKnown(*FindRecord())) {
+  const Timestamp arrival_time = recording_requests_.front().arrival_time;
+  const Timestamp read_deadline = arrival_time + kCommitTimeout;
+  while (FindRecord() == nullptr || !meeting_.CanJudgeStart(*FindRecord(), arrival_time)) {
     if (context_.scheduler.GetNow() >= (FindRecord() == nullptr ? read_deadline : deadline))
       co_return MakeControlPlaneError(
           fmt::format("it is unknown whether call_id={} has participants", call_id_));
     co_await SleepFor(context_.scheduler, kPresencePollInterval);
   }
-  if (FindRecord()->head.recording && !meeting_.FindSettledAbsence(*FindRecord())) co_return kOk;
+  if (FindRecord()->head.recording && !meeting_.FindAbsenceForStart(*FindRecord())) co_return kOk;
   // A recording shares the call's composite, and one that waits for a meeting needs no slot yet.
   if (!slots_.HasComposite() && meeting_.HasParticipants(*FindRecord())) {
     const Status status = co_await store_.CheckCapacity(TenantClient::Resource::kSlot);

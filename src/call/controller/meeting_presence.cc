@@ -6,9 +6,15 @@
 namespace ronde {
 
 void MeetingPresence::RunMaintenance(const CallRecord& record, const std::optional<Meeting>& meeting) {
-  const bool needs_poll = meeting && !record.settings.moves.empty() && FindAbsence(record, *meeting);
-  breakouts_.RunMaintenance(needs_poll ? breakouts_.ListMovedIdentities(record, meeting->end_sequence)
-                                       : BreakoutWatcher::IdentitiesByCall());
+  const std::optional<Absence> absence =
+      meeting && !record.settings.moves.empty() ? FindAbsence(record, *meeting) : std::nullopt;
+  if (!absence) return breakouts_.RunMaintenance({}, {}, /*accepts_late_followers=*/false);
+  // A new join in a breakout has the timeout of one in this call.
+  const WallTime max_join_time =
+      std::min(absence->empty_time, absence->max_join_time - kResumeGracePeriod) + kRejoinTimeout;
+  // A follower may be a late join that was moved on, so it cannot make a later meeting part of this one.
+  breakouts_.RunMaintenance(breakouts_.ListMovedIdentities(record, meeting->end_sequence), max_join_time,
+                            /*accepts_late_followers=*/meeting->end_sequence == UINT64_MAX);
 }
 
 std::optional<Absence> MeetingPresence::FindAbsence(const CallRecord& record, const Meeting& meeting) const {
@@ -120,6 +126,29 @@ bool MeetingPresence::AwaitsBreakouts(const CallRecord& record, const Meeting& m
 
 bool MeetingPresence::AreBreakoutsKnown(const CallRecord& record, const Meeting& meeting) const {
   return breakouts_.IsPresenceKnown() || breakouts_.ListMovedIdentities(record, meeting.end_sequence).empty();
+}
+
+bool MeetingPresence::AreBreakoutsKnownSince(const CallRecord& record, const Meeting& meeting,
+                                             Timestamp time) const {
+  return breakouts_.IsPresenceKnownSince(time) ||
+         breakouts_.ListMovedIdentities(record, meeting.end_sequence).empty() ||
+         !FindAbsence(record, meeting);
+}
+
+bool MeetingPresence::IsInBreakouts(const CallRecord& record, Meeting meeting) const {
+  const auto is_recent = [now = context_.scheduler.GetWallTime()](WallTime time) {
+    return std::chrono::abs(now - time) < kResumeGracePeriod;
+  };
+  // The last leave was a move whose participant may not have arrived yet.
+  if (meeting.last_leave && is_recent(meeting.last_leave->time)) {
+    for (const auto& [call_id, identities] : breakouts_.ListMovedIdentities(record, meeting.end_sequence)) {
+      if (identities.contains(meeting.last_leave->identity)) return true;
+    }
+  }
+  const std::optional<WallTime> presence_time = breakouts_.FindPresenceTime();
+  meeting.loss_timeout = kResumeGracePeriod;
+  return presence_time && is_recent(*presence_time) &&
+         (breakouts_.HasConnectedParticipant() || AwaitsBreakouts(record, meeting));
 }
 
 }  // namespace ronde

@@ -48,6 +48,10 @@ class MeetingPresence {
   bool AwaitsBreakouts(const CallRecord& record, const Meeting& meeting) const;
   // False while they may be connected there without this node knowing it.
   bool AreBreakoutsKnown(const CallRecord& record, const Meeting& meeting) const;
+  // Whether `IsInBreakouts` reflects every leave before `time`.
+  bool AreBreakoutsKnownSince(const CallRecord& record, const Meeting& meeting, Timestamp time) const;
+  // Whether a participant is connected to a breakout, or within the grace period of a loss or a move.
+  bool IsInBreakouts(const CallRecord& record, Meeting meeting) const;
 
  private:
   const ControllerContext& context_;

@@ -68,6 +68,7 @@ bool PresenceTracker::HandleConnection(const CallRecord& record, const Participa
   }
   entry.edge_node = participant.edge_node;
   entry.generation = participant.generation;
+  entry.join_time = participant.join_time;
   entry.report_time = time;
   return !entry.presence.loss_time;
 }
@@ -87,7 +88,8 @@ std::optional<LeaveCall> PresenceTracker::HandleDeparture(const CallRecord* reco
   if (departure.type == Departure::Type::kLoss) {
     const Timestamp time = context_.scheduler.GetNow() - departure.age;
     if (record == nullptr || entry != entries_.end())
-      entries_[departure.participant_id] = {std::nullopt, departure.generation, time, {time}};
+      entries_[departure.participant_id] = {
+          std::nullopt, departure.generation, time, {time}, FindJoinTime(departure.participant_id)};
     return std::nullopt;
   }
   const LeaveCall leave{departure.participant_id, context_.scheduler.GetWallTime() - departure.age,
@@ -119,6 +121,11 @@ PresenceTracker::Presence PresenceTracker::GetPresence(ParticipantId participant
                          (entry.edge_node && context_.membership.IsRevoked(*entry.edge_node));
   if (entry.presence.loss_time || !is_silent) return entry.presence;
   return {std::min(now, entry.report_time + kReportInterval)};
+}
+
+std::optional<WallTime> PresenceTracker::FindJoinTime(ParticipantId participant_id) const {
+  const auto entry = entries_.find(participant_id);
+  return entry != entries_.end() ? entry->second.join_time : std::nullopt;
 }
 
 bool PresenceTracker::IsPresent(ParticipantId participant_id) const {

@@ -46,6 +46,8 @@ class PresenceTracker {
   bool HasLeft(ParticipantId participant_id) const { return leaves_.contains(participant_id); }
   // A session whose join is being committed is connected.
   Presence GetPresence(ParticipantId participant_id) const;
+  // Returns nothing until an edge has reported the session. A resume keeps this time.
+  std::optional<WallTime> FindJoinTime(ParticipantId participant_id) const;
   // Whether the session is connected, or has been lost for less than its grace period.
   bool IsPresent(ParticipantId participant_id) const;
   // Whether this node has been able to hear the edges for `duration`. Until then their silence says nothing.
@@ -66,6 +68,7 @@ class PresenceTracker {
     uint32_t generation = 0;
     Timestamp report_time;  // The timeout counts from it.
     Presence presence;
+    std::optional<WallTime> join_time;
   };
 
   bool HasTimedOut(const Entry& entry) const;

@@ -166,6 +166,17 @@ std::optional<Absence> RecordedMeeting::FindSettledAbsence(const CallRecord& rec
   return has_grace_passed && presence_.HasListenedFor(kResumeGracePeriod) ? absence : std::nullopt;
 }
 
+std::optional<Absence> RecordedMeeting::FindAbsenceForStart(const CallRecord& record) const {
+  const std::optional<Absence> absence = FindSettledAbsence(record);
+  return absence && !meeting_presence_.IsInBreakouts(record, *FindMeeting(record)) ? absence : std::nullopt;
+}
+
+bool RecordedMeeting::CanJudgeStart(const CallRecord& record, Timestamp arrival_time) const {
+  const std::optional<Meeting> meeting = FindMeeting(record);
+  return IsPresenceKnown(record) &&
+         (!meeting || meeting_presence_.AreBreakoutsKnownSince(record, *meeting, arrival_time));
+}
+
 void RecordedMeeting::ListContinuation(const CallRecord& record, std::vector<CallCommand>& commands) const {
   if (record.head.recording && HasContinued(*record.head.recording))
     return commands.push_back({ContinueRecording()});

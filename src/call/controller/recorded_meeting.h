@@ -32,6 +32,11 @@ class RecordedMeeting {
   std::optional<Absence> FindAbsenceForJoin(const CallRecord& record, const std::string& identity) const;
   // Likewise, unless a participant may still be reconnecting.
   std::optional<Absence> FindSettledAbsence(const CallRecord& record) const;
+  // Returns the absence for which a start replaces the recording: a settled one, unless the meeting is in its
+  // breakouts.
+  std::optional<Absence> FindAbsenceForStart(const CallRecord& record) const;
+  // False until that result is known for a start that has arrived at `arrival_time`.
+  bool CanJudgeStart(const CallRecord& record, Timestamp arrival_time) const;
 
   // The first precedes the sessions' commands, and the second follows them.
   void ListContinuation(const CallRecord& record, std::vector<CallCommand>& commands) const;

@@ -35,8 +35,12 @@ constexpr TimeDelta kControllerTimeout = 3s;
 bool IsActive(const CallDescription& description) { return description.summary.participant_count > 0; }
 
 json::object ToCallJson(const CallDescription& description) {
-  return ToCallJson(description.summary.call_id, IsActive(description) ? &description.summary : nullptr,
-                    description.settings);
+  json::object call =
+      ToCallJson(description.summary.call_id, IsActive(description) ? &description.summary : nullptr,
+                 description.settings);
+  // A call without participants still has the recording of a meeting that may continue.
+  call["recording_id"] = ToNullable(description.summary.recording_id);
+  return call;
 }
 
 json::object DescribeIdentity(const SettingsRequest& request, const CommandResponse& response) {
@@ -128,7 +132,12 @@ Task<Result<CallDescription>> CallRoutes::DescribeCall(DescribeCallRequest reque
     co_return Error{ErrorCode::kNotFound,
                     fmt::format("call_id={} has no participants, and was not created", request.call_id)};
   }
-  co_return CallDescription{.summary = {request.call_id}, .settings = record->settings};
+  CallDescription stored{.summary = {request.call_id}, .settings = record->settings};
+  // The recorded meeting may be in its breakouts.
+  if (const auto& recording = record->head.recording;
+      recording && recording->IsBound() && !recording->exclusion)
+    stored.summary.recording_id = recording->id;
+  co_return stored;
 }
 
 CallRoutes::Response CallRoutes::GetCall(ApiRequest request) {

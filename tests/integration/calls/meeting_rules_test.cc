@@ -350,6 +350,54 @@ TEST_F(BreakoutMeetingTest, IsNotContinuedByTheBreakoutsOfALaterMeeting) {
   ExpectNeitherRecordedNorStreamed(stranger);
 }
 
+TEST_F(BreakoutMeetingTest, IsNotContinuedByALateJoinThatIsForwarded) {
+  alice_.CloseConnection();
+  world_.RunFor(20s);
+  const ScriptedParticipant& stranger = Join("stranger", edge_index_);
+  world_.RunFor(8s);
+  Join("alice", edge_index_);
+  ExpectNeitherRecordedNorStreamed(stranger);
+}
+
+TEST_F(BreakoutMeetingTest, DoesNotCoverANewcomerWhoFollowsALateJoin) {
+  alice_.CloseConnection();
+  world_.RunFor(13s);
+  Join("alice", edge_index_);
+  world_.RunFor(3s);
+  ExpectNeitherRecordedNorStreamed(Join("stranger", edge_index_));
+}
+
+TEST_F(BreakoutMeetingTest, IsContinuedByAReloadAndByItsResume) {
+  alice_.CloseConnection();
+  world_.RunFor(8s);
+  ScriptedParticipant& reloaded = Join("alice", edge_index_);
+  world_.RunFor(15s);
+  reloaded.CloseConnection();
+  world_.RunFor(18s);
+  Reconnect(reloaded, edge_index_);
+  world_.RunFor(15s);
+  ExpectRecordedAndStreamed(Join("bob", edge_index_));
+}
+
+TEST_F(BreakoutMeetingTest, RepeatedStartReturnsItsRecording) {
+  EXPECT_EQ(StartRecording(), recording_path_);
+  EXPECT_EQ(GetField("/v1/calls/call", "recording_id"), GetField(recording_path_, "recording_id"));
+  Move("alice", "call", "call");
+  ExpectRecordedAndStreamed(alice_);
+}
+
+TEST_F(BreakoutMeetingTest, RepeatedStartAfterAFailoverReturnsItsRecording) {
+  cluster_.KillNode(controller_index_);
+  EXPECT_EQ(StartRecording(), recording_path_);
+}
+
+TEST_F(BreakoutMeetingTest, StartAfterTheLastLeaveRecordsTheNextMeeting) {
+  Leave(alice_, 50ms);
+  EXPECT_NE(StartRecording(), recording_path_);
+  world_.RunFor(15s);
+  EXPECT_TRUE(IsToldOfRecording(Join("stranger", edge_index_)));
+}
+
 TEST_F(MeetingRulesTest, MoveToAnUnrelatedCallIsALeave) {
   Join("alice", edge_index_);
   StartRecordingAndStream();

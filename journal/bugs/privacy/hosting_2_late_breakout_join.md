@@ -1,0 +1,13 @@
+# HOSTING-2: a late join that was forwarded to a breakout made the old recording record the next meeting
+
+Found by a model tester. The last participant lost its connection in a breakout, and joined again with a token 28 s later. A newcomer in the main call was then recorded.
+
+**Cause.** A breakout reported any session of a moved identity, however late it had joined. This was a regression of the breakout polls.
+
+**Fix.** A poll carries the latest join time that continues the meeting, which is 10 s after its last sign of life. The breakout compares the join time that the edges report, so the rule needs no stored field, and holds after a takeover.
+A session that has followed a move has a new join time even after a resume. It therefore counts at any time, unless the recording already excludes a newcomer.
+
+**Cost.** Two fields in the poll. In doubt the meeting ends: if its only participants reload more than 10 s into an interval in which the breakout cannot be polled, or are rooms that redial a breakout after 10 s.
+What remains: a late join that a host moves on continues a recording that still waits for another lost participant, provided that no newcomer has entered.
+
+**Test.** `BreakoutMeetingTest.IsNotContinuedByALateJoinThatIsForwarded`, `DoesNotCoverANewcomerWhoFollowsALateJoin` and `IsContinuedByAReloadAndByItsResume`.
