@@ -132,6 +132,11 @@ Registration CallAudio::AddListener(ParticipantId participant_id, MediaConnectio
   return Registration([this, listener_id = next_listener_id_++] { listeners_.erase(listener_id); });
 }
 
+Registration CallAudio::ObservePackets(std::function<void(const Frame&)> observer) {
+  packet_observers_.emplace(next_listener_id_, std::move(observer));
+  return Registration([this, observer_id = next_listener_id_++] { packet_observers_.erase(observer_id); });
+}
+
 Registration CallAudio::AddMixListener(const Listener& listener) {
   const int track_index = listener.track_indexes.front();
   const PayloadFormat& format = listener.connection.GetParameters().tracks[track_index].formats.front();
@@ -151,6 +156,7 @@ Registration CallAudio::AddMixListener(const Listener& listener) {
 
 void CallAudio::DistributePacket(const FramePointer& packet) {
   const Timestamp now = context_.scheduler.GetNow();
+  for (const auto& [observer_id, observer] : packet_observers_) observer(*packet);
   speaker_detector_.AddPacket(packet->participant_id, packet->audio_level, now);
   if (packet->participant_id != active_speaker_ &&
       speaker_detector_.IsSpeaking(packet->participant_id, now) &&

@@ -53,9 +53,11 @@ class CallAudio {
     if (speech_sink_)
       speech_sink_->WritePacket(speaker.identity, packet, packet->audio_level < kSilentAudioLevel, age);
   }
-  void MarkUnrecordedPacket(TimeDelta age) {
-    if (speech_sink_) speech_sink_->MarkDroppedInterval(age, age);
+  void MarkUnrecordedInterval(TimeDelta start_age, TimeDelta end_age) {
+    if (speech_sink_) speech_sink_->MarkDroppedInterval(start_age, end_age);
   }
+  // `observer` gets the packets of all edges' streams until it is unregistered, which it must not do itself.
+  Registration ObservePackets(std::function<void(const Frame&)> observer);
   // The participant's speech is recorded later by `message.delay`.
   void HandleTileDelay(const TileDelayMessage& message) {
     tile_delays_.SetDelay(message.participant_id, message.delay, context_.scheduler.GetNow());
@@ -102,6 +104,7 @@ class CallAudio {
   std::map<std::pair<Codec, int>, AudioMixer> mixers_;
   // Keyed in order of registration.
   std::map<uint64_t, Listener> listeners_;
+  std::map<uint64_t, std::function<void(const Frame&)>> packet_observers_;
   uint64_t next_listener_id_ = 0;
   SpeakerDetector speaker_detector_;
   OnsetLimiter onset_limiter_;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/failover_budget.h"
+#include "call/edge/handover_speech_monitor.h"
 #include "call/protocol/call_history.h"
 
 namespace ronde {
@@ -23,6 +24,14 @@ constexpr TimeDelta kMinInterruptionDuration = 800ms;
 // Covers an admission without a fault, also from another region. A mute could begin and end in a longer time.
 constexpr TimeDelta kMaxUnadmittedAudioAge = 1s;
 
+// Only the active connection gets a client's `source` messages. False if `state` does not show the answer.
+bool IsMicrophoneDisabled(const CallState& state, ParticipantId participant_id) {
+  const std::vector<const Participant*> participants = state.ListParticipants();
+  const auto entry = std::ranges::find(participants, participant_id, &Participant::id);
+  if (entry != participants.end()) return !(*entry)->has_microphone;
+  return state.version != 0 && state.audio_nodes.empty();
+}
+
 }  // namespace
 
 ParticipantSession::ParticipantSession(const EdgeContext& context, EdgeCall& call, Participant participant,
@@ -37,6 +46,7 @@ ParticipantSession::~ParticipantSession() {
   if (!is_member_) return;
   FlushAudio();
   DiscardUnadmittedAudio({});
+  if (handover_speech_) handover_speech_->MarkMissingSpeech();
   ReportQuality();
   call_.RemoveMember(participant_, has_left_, leave_age_, egress_->GetMeter().GetTotal());
 }
@@ -61,8 +71,12 @@ Status ParticipantSession::EnterCall(MediaConnection& connection, bool is_handov
   muted_kinds_ = call_.GetSettings().GetMutedKinds(participant_.identity);
   participant_access_ = call_.GetSettings().GetAccess(participant_);
   is_handover_pending_ = is_handover;
-  // The previous connection still carries the speech.
-  if (is_handover) unadmitted_audio_.clear();
+  if (is_handover) {
+    // The previous connection still carries the speech.
+    unadmitted_audio_.clear();
+    handover_speech_ =
+        std::make_unique<HandoverSpeechMonitor>(context_.scheduler, call_.GetAudio(), participant_.id);
+  }
   egress_ = std::make_unique<VideoEgress>(context_, call_, participant_.id, connection, observer_);
   egress_->SetBlocked(true);
   if (is_handover) egress_->DisablePrefetch();
@@ -76,6 +90,7 @@ Status ParticipantSession::EnterCall(MediaConnection& connection, bool is_handov
 
 void ParticipantSession::AddMicrophone(int track_index, bool is_enabled) {
   Source& source = sources_by_track_[track_index] = {SourceKind::kMicrophone, is_enabled};
+  if (!is_enabled) unadmitted_audio_.clear();
   source.audio_ingress = std::make_unique<AudioIngress>(
       context_.scheduler, context_.counters, [this](const std::shared_ptr<Frame>& packet) {
         packet->sync_delay = lip_sync_.AssignAudioDelay(*packet);
@@ -110,9 +125,23 @@ void ParticipantSession::FlushAudio() {
 void ParticipantSession::DiscardUnadmittedAudio(TimeDelta min_age) {
   std::erase_if(unadmitted_audio_, [&](const ReceivedFrame& received) {
     const TimeDelta age = std::max(0us, context_.scheduler.GetNow() - received.arrival_time);
-    if (age >= min_age) call_.GetAudio().MarkUnrecordedPacket(age);
+    if (age >= min_age) call_.GetAudio().MarkUnrecordedInterval(age, age);
     return age >= min_age;
   });
+}
+
+void ParticipantSession::HoldStandbyAudio(const ReceivedFrame& received) {
+  const CallSettings& settings = call_.GetSettings();
+  if (!settings.CanPublish(participant_, SourceKind::kMicrophone)) return unadmitted_audio_.clear();
+  // `switch` may yet enable the microphone, so its recent packets remain.
+  if (IsMicrophoneDisabled(call_.GetState(), participant_.id)) {
+    std::erase_if(unadmitted_audio_, [now = context_.scheduler.GetNow()](const ReceivedFrame& held) {
+      return now - held.arrival_time >= kMaxUnadmittedAudioAge;
+    });
+  } else {
+    DiscardUnadmittedAudio(kMaxUnadmittedAudioAge);
+  }
+  unadmitted_audio_.push_back(received);
 }
 
 // It is too late for the listeners.
@@ -173,10 +202,8 @@ void ParticipantSession::AnnounceSources() {
   participant_.sources.clear();
   for (const auto& [track_index, source] : sources_by_track_) {
     if (source.video_ingress) source.video_ingress->SetPublished(IsPublished(source));
-    if (source.audio_ingress && !IsPublished(source)) {
-      last_audio_time_.reset();
-      source.audio_ingress->MarkMuted();
-    }
+    if (source.audio_ingress && !IsPublished(source)) last_audio_time_.reset();
+    if (source.audio_ingress) source.audio_ingress->SetMuted(!IsPublished(source));
     if (are_sources_hidden_ || !IsPublished(source)) continue;
     if (source.video_ingress) {
       participant_.sources.push_back(source.video_ingress->GetSource());
@@ -415,6 +442,8 @@ void ParticipantSession::HandleTurn(WallTime turn_time) {
 void ParticipantSession::CommitHandover(const SwitchState& state) {
   if (!std::exchange(is_handover_pending_, false)) return;
   context_.counters.Increment("edge_handovers");
+  // It is not saved, since the client may have muted the previous connection.
+  std::exchange(handover_speech_, nullptr)->MarkMissingSpeech();
   for (const auto& [track_index, source] : sources_by_track_) {
     if (source.video_ingress) source.video_ingress->AdoptKeyframeRequests(state);
   }
@@ -443,10 +472,8 @@ void ParticipantSession::HandleFrame(const ReceivedFrame& received) {
   // On a standby connection, the client's speech can overtake its `switch` message.
   if (connection_ == nullptr && IsAudioCodec(received.frame->codec) &&
       IsSpeechLevel(received.frame->audio_level) && !received.fills_gap &&
-      frame_limiter_.AdmitFrame(received.frame->payload.size(), context_.scheduler.GetNow())) {
-    DiscardUnadmittedAudio(kMaxUnadmittedAudioAge);
-    return unadmitted_audio_.push_back(received);
-  }
+      frame_limiter_.AdmitFrame(received.frame->payload.size(), context_.scheduler.GetNow()))
+    return HoldStandbyAudio(received);
   const auto entry = sources_by_track_.find(received.track_index);
   if (entry == sources_by_track_.end() || !IsPublished(entry->second)) return;
   const Source& source = entry->second;
@@ -454,6 +481,11 @@ void ParticipantSession::HandleFrame(const ReceivedFrame& received) {
   received.frame->position.generation = participant_.generation;
   if (source.audio_ingress && access_ == Access::kPending && !is_handover_pending_ && !are_sources_hidden_)
     call_.GetAudio().MarkUnadmittedPacket();
+  if (source.audio_ingress && handover_speech_ && access_ == Access::kAdmitted &&
+      !received.lacks_audio_level) {
+    IsMicrophoneDisabled(call_.GetState(), participant_.id) ? handover_speech_->ClearPackets()
+                                                            : handover_speech_->AddPacket(*received.frame);
+  }
   // An isolated node cannot learn of a removal or a mute, which the cluster confirms without it.
   if (DetectIsolation() || call_.GetControllerLink().IsInterrupted() || is_handover_pending_ ||
       access_ == Access::kEvicted) {

@@ -12,6 +12,8 @@
 
 namespace ronde {
 
+class HandoverSpeechMonitor;
+
 // One connection generation of a participant in its call, whichever protocol serves it: WebSocket, WHIP or
 // SIP. It publishes the participant's sources, applies moderation to them, and sends it the call's media.
 //
@@ -158,6 +160,7 @@ class ParticipantSession final : private EdgeCall::Member {
   // Marks the packets of `unadmitted_audio_` that are at least `min_age` old, and removes them.
   void DiscardUnadmittedAudio(TimeDelta min_age);
   void RecordUnadmittedAudio();
+  void HoldStandbyAudio(const ReceivedFrame& received);
   void DetectInterruption(Timestamp arrival_time);
   void UpdateLipSync(SourceKind kind, const ReceivedFrame& received);
 
@@ -186,7 +189,8 @@ class ParticipantSession final : private EdgeCall::Member {
   MediaConnection* connection_ = nullptr;
   std::map<int, Source> sources_by_track_;
   std::vector<ReceivedFrame> unadmitted_audio_;
-  std::optional<TimeDelta> unadmitted_packet_age_;  // While one of them passes its `AudioIngress`.
+  std::optional<TimeDelta> unadmitted_packet_age_;          // While one of them passes its `AudioIngress`.
+  std::unique_ptr<HandoverSpeechMonitor> handover_speech_;  // While a handover is pending.
   FrameRateLimiter frame_limiter_;
   LipSyncEstimator lip_sync_;
   // When a frame was last handled, and when that last followed a pause.

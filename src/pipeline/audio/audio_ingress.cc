@@ -62,13 +62,25 @@ bool AudioIngress::AddPacket(const std::shared_ptr<Frame>& packet, bool has_audi
   return true;
 }
 
+void AudioIngress::SetMuted(bool is_muted) {
+  if (is_muted) {
+    if (!mute_time_) mute_time_ = scheduler_.GetNow();
+    unmute_time_.reset();
+  } else if (mute_time_ && !unmute_time_) {
+    unmute_time_ = scheduler_.GetNow();
+  }
+}
+
 CaptureTime AudioIngress::SkipClockPause(CaptureTime time, Timestamp arrival_time) {
   time += clock_pause_duration_;
   const TimeDelta step = std::max(0us, time - end_time_);
-  if (std::exchange(is_muted_, false) && transit_time_) {
+  if (const auto mute_time = std::exchange(mute_time_, std::nullopt); mute_time && transit_time_) {
     const CaptureTime due_time(arrival_time.time_since_epoch() - *transit_time_);
-    // If the timestamps show most of the mute, the packet has only been delayed.
-    if (const TimeDelta delay = due_time - (end_time_ + step); delay > std::max(kMinClockPause, step)) {
+    const TimeDelta mute_duration = unmute_time_.value_or(arrival_time) - *mute_time;
+    const TimeDelta counted_duration = time - CaptureTime(mute_time->time_since_epoch() - *transit_time_);
+    // If the timestamps show most of the mute, the packet has only been delayed, by however much.
+    if (counted_duration <= std::max(kMinClockPause, mute_duration / 2) &&
+        due_time - (end_time_ + step) > std::max(kMinClockPause, step)) {
       const TimeDelta duration = std::chrono::round<AudioPacketCount>(due_time - time);
       clock_pause_duration_ += duration;
       time += duration;

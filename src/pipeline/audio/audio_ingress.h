@@ -24,9 +24,9 @@ class AudioIngress {
   // `lost_packet_count` packets before it are replaced: see `CreateLossPacket`. Returns false if the packet
   // was dropped for its rate.
   bool AddPacket(const std::shared_ptr<Frame>& packet, bool has_audio_level, int lost_packet_count = 0);
-  // The microphone is muted. Chromium's RTP clock stands still meanwhile, so the next packet may be moved to
+  // Chromium's RTP clock stands still during a mute, so the next packet may be moved to
   // the time of its arrival, and the later ones with it.
-  void MarkMuted() { is_muted_ = true; }
+  void SetMuted(bool is_muted);
   // True while the sender's latest report may precede such a pause of its clock.
   bool HasOutdatedSenderReport() const { return scheduler_.GetNow() < report_deadline_; }
 
@@ -54,7 +54,9 @@ class AudioIngress {
   Samples pending_samples_;
   CaptureTime pending_time_;
   TimestampScaler timestamp_scaler_;
-  bool is_muted_ = false;
+  // Of the mutes since the last packet, by the arrival of their messages.
+  std::optional<Timestamp> mute_time_;
+  std::optional<Timestamp> unmute_time_;
   TimeDelta clock_pause_duration_{};  // Of all mutes.
   Timestamp report_deadline_ = Timestamp::min();
   // The least recent one, which includes the offset of the sender's clock.

@@ -98,13 +98,32 @@ TEST(AudioIngressTest, KeepsTheDurationOfAMuteWhetherOrNotTheRtpClockPauses) {
         microphone.world.RunFor(20ms);
       }
       EXPECT_EQ(microphone.GetIngress().HasOutdatedSenderReport(), does_clock_pause && mute_duration > 100ms);
-      microphone.GetIngress().MarkMuted();
+      microphone.GetIngress().SetMuted(true);
       microphone.world.RunFor(mute_duration);
+      microphone.GetIngress().SetMuted(false);
       time += mute_duration;
       if (!does_clock_pause) rtp_time += mute_duration;
     }
     EXPECT_EQ(microphone.SendPacket(Codec::kOpus, rtp_time, payload)->position.capture_time,
               CaptureTime(time));
+  }
+}
+
+TEST(AudioIngressTest, KeepsTheTimesOfARunningClockIfTheUplinkStallsAtAnUnmute) {
+  for (const TimeDelta mute_duration : {100ms, 1000ms, 10'000ms}) {
+    Microphone microphone(true);
+    const Bytes payload = EncodeTone(Codec::kOpus, 1);
+    TimeDelta time = 1s;
+    for (; time < 2s; time += 20ms) {
+      microphone.SendPacket(Codec::kOpus, time, payload);
+      microphone.world.RunFor(20ms);
+    }
+    microphone.GetIngress().SetMuted(true);
+    microphone.world.RunFor(mute_duration);
+    microphone.GetIngress().SetMuted(false);
+    microphone.world.RunFor(3s);
+    for (time += mute_duration; time < 5s + mute_duration; time += 20ms)
+      ASSERT_EQ(microphone.SendPacket(Codec::kOpus, time, payload)->position.capture_time, CaptureTime(time));
   }
 }
 

@@ -65,6 +65,7 @@ class DiscardedSpeechTest : public ApiTest {
   }
 
   ScriptedParticipant* speaker_ = nullptr;
+  ScriptedParticipant* second_connection_ = nullptr;  // Also sends each packet.
   std::string path_;
   Timer timer_{client_host_, [this] { SendPacket(); }};
 
@@ -73,6 +74,10 @@ class DiscardedSpeechTest : public ApiTest {
 
   void SendPacket() {
     const std::string payload = FormatPayload(send_times_.size());
+    if (second_connection_ != nullptr) {
+      second_connection_->SendAudioPacket(Bytes(payload.begin(), payload.end()), /*audio_level=*/20,
+                                          client_host_.GetNow().time_since_epoch());
+    }
     if (speaker_->SendAudioPacket(Bytes(payload.begin(), payload.end()), /*audio_level=*/20,
                                   client_host_.GetNow().time_since_epoch()))
       send_times_.push_back(client_host_.GetWallTime());
@@ -120,6 +125,79 @@ TEST_F(DiscardedSpeechTest, MarksTheSpeechOfAnUplinkThatStallsAtTheStop) {
   world_.RunFor(3s);
   RequestJson("POST", path_ + "/stop");
   ExpectKnownIssue("CORE-105", !RequestJson("GET", path_).at("speech_gaps").as_array().empty());
+}
+
+class SecondConnectionSpeechTest : public DiscardedSpeechTest {
+ protected:
+  SecondConnectionSpeechTest() {
+    Join("host", 2);
+    StartSpeaker(0);
+    StartRecording();
+  }
+
+  // The speaker sends on both connections for 3 s.
+  void OpenSecondConnection(bool is_handover) {
+    second_connection_ = &participants_.emplace_back(client_host_, cluster_.GetEndpoints(), "call", "unused");
+    second_connection_->CopyResumeToken(*speaker_, 2);
+    second_connection_->is_handover = is_handover;
+    second_connection_->is_standby = !is_handover;
+    // A node with only a standby knows no recording.
+    second_connection_->Connect(is_handover ? 1 : 2);
+    world_.RunFor(3s);
+  }
+  void CommitHandover(TimeDelta commit_delay) {
+    speaker_->CloseConnection();
+    speaker_ = std::exchange(second_connection_, nullptr);
+    world_.RunFor(commit_delay);
+    speaker_->SendMessage(FormatCommitMessage({}));
+    world_.RunFor(2s);
+  }
+  json::value StopAndGetSpeechGaps() {
+    RequestJson("POST", path_ + "/stop");
+    world_.RunFor(3s);
+    return RequestJson("GET", path_).at("speech_gaps");
+  }
+};
+
+TEST_F(SecondConnectionSpeechTest, PromptCommitLeavesNoGap) {
+  OpenSecondConnection(/*is_handover=*/true);
+  CommitHandover({});
+  EXPECT_EQ(StopAndGetSpeechGaps(), json::array());
+}
+
+TEST_F(SecondConnectionSpeechTest, MarksTheSpeechThatOvertakesTheCommit) {
+  OpenSecondConnection(/*is_handover=*/true);
+  CommitHandover(600ms);
+  StopAndExpectCoverage();
+}
+
+TEST_F(SecondConnectionSpeechTest, MarksTheSpeechOfAHandoverThatEndsWithoutItsCommit) {
+  OpenSecondConnection(/*is_handover=*/true);
+  speaker_->CloseConnection();
+  speaker_ = std::exchange(second_connection_, nullptr);
+  world_.RunFor(2s);
+  timer_.Stop();
+  world_.RunFor(100ms);
+  speaker_->CloseConnection();
+  StopAndExpectCoverage();
+}
+
+TEST_F(SecondConnectionSpeechTest, AbandonedHandoverLeavesNoGap) {
+  OpenSecondConnection(/*is_handover=*/true);
+  std::exchange(second_connection_, nullptr)->CloseConnection();
+  EXPECT_THAT(StopAndExpectCoverage(), IsEmpty());
+}
+
+TEST_F(SecondConnectionSpeechTest, DisabledMicrophoneLeavesNoGapThroughAStandby) {
+  speaker_->SendMessage(R"({"type": "source", "kind": "microphone", "enabled": false})");
+  OpenSecondConnection(/*is_handover=*/false);
+  EXPECT_EQ(StopAndGetSpeechGaps(), json::array());
+}
+
+TEST_F(SecondConnectionSpeechTest, HostMuteLeavesNoGapThroughAStandby) {
+  RequestJson("POST", "/v1/calls/call/participants/speaker/mute", R"({"kind": "microphone"})");
+  OpenSecondConnection(/*is_handover=*/false);
+  EXPECT_EQ(StopAndGetSpeechGaps(), json::array());
 }
 
 class UnadmittedSpeechTest : public DiscardedSpeechTest {

@@ -1,0 +1,13 @@
+# SPEECH-1: speech that overtook a handover's `commit` was discarded unmarked
+
+Found by a model tester. TCP retransmitted `commit` after the client had closed its old connection: 0.86 s were missing, with `health: ok`.
+
+**Cause.** A pending handover discarded all audio, since the previous connection was assumed to carry it.
+
+**Fix.** `HandoverSpeechMonitor` watches the call's audio streams for the previous connection's packets. The speech after the last one is marked at the commit, or at the end of the session.
+
+**Options.** Marking all pending speech makes each drain `incomplete`. Saving it was the first plan, but the SDK applies a mute during a handover to the previous connection only, so muted speech would be recorded.
+
+**Tests.** `SecondConnectionSpeechTest.MarksTheSpeechThatOvertakesTheCommit`, and its neighbours for the absence of false gaps.
+
+**What remains.** Up to 100 ms stay unmarked, and so does speech while three others speak. The audio feed gets no gap. A mute during a handover can give a false gap if the call's state does not list the speaker.
