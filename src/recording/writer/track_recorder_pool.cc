@@ -19,19 +19,22 @@ TimeDelta GetIdleTimeout(const RecordingWriter& writer) {
 
 class TrackRecorderPool::Sink : public SpeechSink {
  public:
-  Sink(TrackRecorderPool& pool, bool is_forwarded) : pool_(pool), is_forwarded_(is_forwarded) {
+  Sink(TrackRecorderPool& pool, bool is_forwarded)
+      : pool_(pool),
+        is_forwarded_(is_forwarded),
+        release_recorder_(pool.guard_.Bind(std::bind_front(&TrackRecorderPool::ReleaseRecorder, &pool))) {
     UseRecorder(pool.CreateRecorder(is_forwarded));
   }
   ~Sink() override {
     guard_.CancelCallbacks();
-    if (recording_id_) pool_.ReleaseRecorder({*recording_id_, is_forwarded_, recorder_});
+    if (recording_id_) release_recorder_({*recording_id_, is_forwarded_, recorder_});
   }
 
   void SetRecording(const std::optional<std::string>& recording_id) override {
     if (recording_id == recording_id_) return recorder_->SetRecording(recording_id);
     if (recording_id_) {
       if (recorder_->GetTrackStatus()) previous_recorder_ = recorder_;
-      pool_.ReleaseRecorder({*recording_id_, is_forwarded_, recorder_});
+      release_recorder_({*recording_id_, is_forwarded_, recorder_});
       UseRecorder(pool_.CreateRecorder(is_forwarded_));
     }
     recording_id_ = recording_id;
@@ -65,6 +68,7 @@ class TrackRecorderPool::Sink : public SpeechSink {
 
   TrackRecorderPool& pool_;
   const bool is_forwarded_;
+  const std::function<void(IdleRecorder)> release_recorder_;
   std::optional<RecordingId> recording_id_;
   std::shared_ptr<TrackRecorder> recorder_;
   // Its ledger may still be uncommitted.

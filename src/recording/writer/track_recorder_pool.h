@@ -15,7 +15,7 @@ class TrackRecorderPool {
   TrackRecorderPool(Scheduler& scheduler, Membership& membership, Counters& counters,
                     TrackRecorder::WriterFactory start_writer);
 
-  // The sink must not outlive this object. See `Ledger::is_forwarded`.
+  // A sink that outlives this object can only be destroyed. See `Ledger::is_forwarded`.
   std::unique_ptr<SpeechSink> CreateSink(bool is_forwarded);
 
  private:
@@ -39,6 +39,7 @@ class TrackRecorderPool {
   const TrackRecorder::WriterFactory start_writer_;
   std::list<IdleRecorder> idle_recorders_;
   Timer timer_;
+  CallbackGuard guard_;
 };
 
 }  // namespace ronde
