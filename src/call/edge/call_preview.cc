@@ -60,7 +60,7 @@ std::optional<NodeId> FindCallNode(const std::optional<CallDescription>& descrip
 
 // As in MoveFollower, a join that the destination refuses returns to the call that `preview` describes.
 void PreviewDestination(const EdgeContext& context, const Entrant& entrant, const Forwarding& forwarding,
-                        CallPreview preview, PreviewCallback callback) {
+                        const CallPreview& preview, PreviewCallback callback) {
   Entrant next = entrant;
   next.call_id = forwarding.destination;
   next.participant.permissions = forwarding.permissions;

@@ -92,6 +92,7 @@ TEST_F(WriteBudgetTest, RefusesEachKindFromItsExcessOn) {
 
 TEST_F(WriteBudgetTest, AdmitsFiveThousandAtOnceAndThenRemoves) {
   std::vector<std::shared_ptr<Outcome>> outcomes;
+  outcomes.reserve(5000);
   for (int index = 0; index < 5000; ++index) outcomes.push_back(first_.Request(CreateAdmission(index)));
   EXPECT_TRUE(Execute(first_, CreateCommand({SettingsAction::kRemove, "intruder"})));
   for (const std::shared_ptr<Outcome>& outcome : outcomes) ASSERT_TRUE(outcome->value());
