@@ -319,6 +319,7 @@
 - [WEB-4, PAGE-4: what was written in a breakout arrived in the main call](privacy/web_4_requests_cross_move.md)
 - [WEB-5, PAGE-2, PAGE-5: the lobby and the waiting room described another entry than the real one](privacy/web_5_lobby_and_waiting_room_notices.md)
 - [WEB-6: "admit all" admitted an absent identity](privacy/web_6_admit_all_admits_absent_identity.md)
+- [HOSTING-2: a late join that was forwarded to a breakout made the old recording record the next meeting](privacy/hosting_2_late_breakout_join.md)
 
 ## Recordings
 
@@ -384,6 +385,11 @@
 - [REGION-9: a remote edge saved nothing until it heard of the start](recordings/region_9_remote_notice_of_start.md)
 - [SPEECH-3: a drain that reaches its timeout makes a complete recording `incomplete` (open)](recordings/speech_3_drain_timeout.md)
 - [USE-1: a host's visit to a breakout ended the recording and the stream](recordings/use_1_breakout_ends_recording.md)
+- [HOSTING-5: a recall during a lost connection ended the recording and the stream](recordings/hosting_5_recall_during_loss.md)
+- [HOSTING-8: while everybody was in breakouts, a start replaced the recording, and the call showed none](recordings/hosting_8_start_during_breakouts.md)
+- [SPEECH-1: speech that overtook a handover's `commit` was discarded unmarked](recordings/speech_1_delayed_commit.md)
+- [SPEECH-2: a stall at an unmute was taken for a paused clock](recordings/speech_2_stall_at_unmute.md)
+- [SPEECH-4: a forbidden microphone on a standby caused a speech gap](recordings/speech_4_muted_standby.md)
 
 ## Regressions
 

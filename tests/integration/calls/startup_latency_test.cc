@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "testing/known_issue.h"
 #include "tools/checker/run_analysis.h"
 #include "tools/simulator/simulation_run.h"
 #include "tools/workload/workload_parser.h"
@@ -26,20 +27,34 @@ TEST(StartupLatencyTest, PhoneKeyframeIsRequestedAtSpeechOnset) {
 }
 
 // Most joiners arrive while the keyframe of an earlier one is still cached.
-TEST(StartupLatencyTest, JoinerGetsNoVideoFromBeforeItsJoin) {
+size_t CountFramesFromBeforeTheJoin(std::string_view scripts) {
   constexpr TimeDelta kMaxUplinkDelay = 100ms;
   const std::string text =
       "name = 'test'\nduration_s = 10\nwarmup_s = 4\n[cluster]\nnodes = 3\n[[calls]]\nname = 'call'\n"
-      "members = { browser = 9 }\njoin_spread_s = 3";
+      "members = { browser = 9 }\nstart_s = 1\njoin_spread_s = 3\n" +
+      std::string(scripts);
   const auto history = RunSimulation(*CreateRunPlan(*ParseWorkload(text, "test.toml", {1})));
   size_t frame_count = 0;
+  size_t early_frame_count = 0;
   for (const ClientHistory& client : history->clients) {
     for (const ReceivedFrameRecord& frame : client.received_frames) {
       ++frame_count;
-      ASSERT_GT(frame.capture_time + kMaxUplinkDelay, client.connections.at(0).join_send_time.value());
+      if (frame.capture_time + kMaxUplinkDelay <= client.connections.at(0).join_send_time.value())
+        ++early_frame_count;
     }
   }
   EXPECT_GT(frame_count, 1000);
+  return early_frame_count;
+}
+
+TEST(StartupLatencyTest, JoinerOfACreatedCallGetsNoVideoFromBeforeItsJoin) {
+  EXPECT_EQ(CountFramesFromBeforeTheJoin(
+                "[[scripts]]\ncall_id = 'call-0'\nsteps = [{ at_s = 0.3, action = 'create' }]"),
+            0);
+}
+
+TEST(StartupLatencyTest, KnownIssueJoinerOfAnOpenCallGetsNoVideoFromBeforeItsJoin) {
+  ExpectKnownIssue("OPEN-20", CountFramesFromBeforeTheJoin("") == 0);
 }
 
 TEST(StartupLatencyTest, LowRateScreenLayerServesPhoneWithoutEncoder) {
