@@ -69,6 +69,7 @@
 - [REGION-1: a call's next meeting in a new home had no composite](cells/region_1_epoch_of_earlier_home.md)
 - [REGION-2: a takeover undid a recording's confirmed stop](cells/region_2_repeated_stop.md)
 - [REGION-6: after a takeover or a move between cells, clients dropped all data messages](cells/region_6_sequencer_of_two_cells.md)
+- [LATE-3: after a rolling upgrade, a lost cell never returned](cells/late_3_old_monitors_truncate_table.md)
 
 ## Clients
 
@@ -266,6 +267,7 @@
 - [OPS-6: one full disk kept another node's decommission from ending](operations/ops_6_full_disk_blocks_decommission.md)
 - [READ-9: usage counted an outage of all nodes](operations/read_9_usage_counts_outage.md)
 - [SPEC-8: batches ignored etcd's quota](operations/spec_8_batches_ignore_quota.md)
+- [LATE-2: a node of 0.3.0 cannot take over a call with patched settings](operations/late_2_patched_settings_in_an_upgrade.md)
 
 ## Privacy
 
@@ -320,6 +322,7 @@
 - [WEB-5, PAGE-2, PAGE-5: the lobby and the waiting room described another entry than the real one](privacy/web_5_lobby_and_waiting_room_notices.md)
 - [WEB-6: "admit all" admitted an absent identity](privacy/web_6_admit_all_admits_absent_identity.md)
 - [HOSTING-2: a late join that was forwarded to a breakout made the old recording record the next meeting](privacy/hosting_2_late_breakout_join.md)
+- [LATE-1: a restore did not revoke the tokens of a recent scoped key](privacy/late_1_stale_key_list.md)
 
 ## Recordings
 

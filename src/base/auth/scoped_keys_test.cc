@@ -111,6 +111,9 @@ TEST_F(ScopedKeyTest, KeyFromAfterTheCutoffNeedsNoIssueTime) {
   ASSERT_TRUE(AddScopedKey(keys_, {"new", new_secret, "", {Scope::kTokens}}));
   keys_.token_key = std::string(32, 't');
   EXPECT_EQ(VerifyToken({"a"}, new_secret, "new", &cutoff), "a");
+  // The node that wrote the cutoff may have had an outdated key file.
+  EXPECT_THAT(VerifyToken({.call_id = "a", .issue_time = kNow - 2min}, new_secret, "new", &cutoff),
+              HasSubstr("revoked"));
   EXPECT_THAT(VerifyToken({"a"}, kSecret, "old", &cutoff), HasSubstr("replace the key with name=old"));
   // Such a cutoff does not show which scoped keys are older.
   cutoff.covers_all_credentials = false;

@@ -83,7 +83,7 @@ Status CheckCutoff(std::string_view token, std::optional<WallTime> issue_time, c
   if (scoped_key == nullptr) {
     if (token_key.VerifyWithAnyKey(is_later)) return kOk;
     remedy = ", or rotate the cluster's token_key";
-  } else if (cutoff.covers_all_credentials) {
+  } else if (cutoff.covers_all_credentials && !issue_time) {
     if (is_later(scoped_key->secret)) return kOk;
     remedy = fmt::format(", or replace the key with name={} by a new one", scoped_key->name);
   } else if (IsIssueTimeAfterCutoff(issue_time, cutoff)) {

@@ -201,7 +201,8 @@ Task<Status> PartnerCell::TakeOverCalls(CellRecord cell) {
   }
   const TableEdit edit = [&](StoredCellTable& table) {
     CellProtection& protection = table.cells[ToInteger(cell.id)].protection;
-    if (protection == cell.protection) protection.state = ProtectionState::kMoved;
+    if (protection.term == cell.protection.term && protection.state == cell.protection.state)
+      protection.state = ProtectionState::kMoved;
     return kOk;
   };
   const Result<CellRecord> row = co_await UpdateCellTable(context_.directory, cell.id, edit);

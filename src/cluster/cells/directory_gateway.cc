@@ -159,7 +159,7 @@ Task<Result<bool>> DirectoryGateway::SynchronizeTable() {
     is_registered_ = true;
   }
   status_ = kOk;
-  if (table->version == copy->version) co_return true;
+  if (table->version == copy->version && table->cells == copy->cells) co_return true;
   transaction = {.conditions = {{copy_key, GetKeyRevision(copy_read->reads[0])}},
                  .writes = {{copy_key, CellTableFormat::Encode(*table)}}};
   if (RemoveTerms(table->cells) != RemoveTerms(copy->cells))

@@ -29,7 +29,7 @@ MembershipAgent::MembershipAgent(Config config, Scheduler& scheduler, Messenger&
                                   .on_schedulability_changed =
                                       [this](const NodeRecord& node) { NotifySchedulabilityChanged(node); }}),
       view_follower_(scheduler, messenger, directory_, counters, [this] { metadata_access_->CheckAccess(); }),
-      registration_(config_.self, config_.monitor_addresses, config_.token_key_fingerprints, scheduler_,
+      registration_(config_.self, config_.monitor_addresses, config_.list_key_fingerprints, scheduler_,
                     messenger, metadata_store, counters,
                     std::bind_front(&MembershipAgent::HandleRegistration, this)),
       registered_timer_(scheduler, callbacks_.on_registered),

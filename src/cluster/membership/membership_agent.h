@@ -25,7 +25,7 @@ class MembershipAgent : public Membership {
     NodeRecord self;  // The incarnation is ignored.
     std::vector<SocketAddress> monitor_addresses;
     // For the RestoreRecord, if this node is the first of a cluster generation.
-    std::vector<std::string> token_key_fingerprints;
+    NodeRegistration::FingerprintLister list_key_fingerprints = [] { return std::vector<std::string>(); };
   };
 
   // Each is called at most once, from a task of its own, and may destroy the agent and the messenger.

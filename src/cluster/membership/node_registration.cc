@@ -49,13 +49,12 @@ std::string DescribeOldProcesses(std::string_view role, const std::vector<std::s
 
 NodeRegistration::NodeRegistration(const NodeRecord& self,
                                    const std::vector<SocketAddress>& monitor_addresses,
-                                   const std::vector<std::string>& token_key_fingerprints,
-                                   ClusterClock& scheduler, Messenger& messenger,
-                                   MetadataStore& metadata_store, Counters& counters,
+                                   const FingerprintLister& list_key_fingerprints, ClusterClock& scheduler,
+                                   Messenger& messenger, MetadataStore& metadata_store, Counters& counters,
                                    std::function<void(Incarnation)> on_registered)
     : self_(self),
       monitor_addresses_(monitor_addresses),
-      token_key_fingerprints_(token_key_fingerprints),
+      list_key_fingerprints_(list_key_fingerprints),
       scheduler_(scheduler),
       messenger_(messenger),
       metadata_store_(metadata_store),
@@ -174,7 +173,7 @@ void NodeRegistration::ReadGenerationMarker(const MetadataResponse& response) {
     Result<GenerationMarker> marker = PrepareGenerationMarker(
         cluster_generation_, *reads,
         {scheduler_.GetWallTime(),
-         {scheduler_.GetHostTime(), token_key_fingerprints_, /*covers_all_credentials=*/true}});
+         {scheduler_.GetHostTime(), list_key_fingerprints_(), /*covers_all_credentials=*/true}});
     if (!marker) return RetryAfter(kRetryInterval, marker.GetError().message);
     marker_ = *std::move(marker);
     ReplaceRecord(response);

@@ -13,9 +13,12 @@ namespace ronde {
 // Writes the record of a new incarnation to the metadata store, and retries until that succeeds.
 class NodeRegistration {
  public:
+  // Returns those of the current keys, which can change while the node waits to register.
+  using FingerprintLister = std::function<std::vector<std::string>()>;
+
   // The arguments must outlive this object. `on_registered` runs once, and must not destroy it.
   NodeRegistration(const NodeRecord& self, const std::vector<SocketAddress>& monitor_addresses,
-                   const std::vector<std::string>& token_key_fingerprints, ClusterClock& scheduler,
+                   const FingerprintLister& list_key_fingerprints, ClusterClock& scheduler,
                    Messenger& messenger, MetadataStore& metadata_store, Counters& counters,
                    std::function<void(Incarnation)> on_registered);
 
@@ -54,7 +57,7 @@ class NodeRegistration {
 
   const NodeRecord& self_;
   const std::vector<SocketAddress>& monitor_addresses_;
-  const std::vector<std::string>& token_key_fingerprints_;
+  const FingerprintLister& list_key_fingerprints_;
   ClusterClock& scheduler_;
   Messenger& messenger_;
   MetadataStore& metadata_store_;

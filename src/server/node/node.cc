@@ -54,7 +54,8 @@ void Node::StartRegistration() {
                         .public_url = config_.public_url,
                         .encoder_slots = config_.encoder_slots};
   membership_agent_ = std::make_unique<MembershipAgent>(
-      MembershipAgent::Config{self, config_.monitor_addresses, ListKeyFingerprints(keys_.token_key)},
+      MembershipAgent::Config{self, config_.monitor_addresses,
+                              [this] { return ListKeyFingerprints(keys_.token_key); }},
       environment_.scheduler, *messenger_, *metadata_store_, environment_.counters,
       MembershipAgent::Callbacks{.on_registered = [this] { StartUpgrade(); },
                                  .on_revoked = [this] { HandleRevocation(); }});

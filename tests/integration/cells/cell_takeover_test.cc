@@ -212,6 +212,20 @@ TEST_F(CellTakeoverTest, PartnerHasTheChangesThatWereStoredAsAPatch) {
             json::value(fmt::format("{:1000}", 99)));
 }
 
+TEST_F(CellTakeoverTest, RewritesATableCopyThatDiffersAtTheSameVersion) {
+  StartCall();
+  const std::string key(kCellTableCopyKey);
+  const auto read_copy = [&] { return *DecodeCellTable(cluster_.GetMetadataService(0).ReadRange({key})); };
+  const StoredCellTable expected = read_copy();
+  StoredCellTable changed = expected;
+  ++changed.cells[1].published_generation;
+  ASSERT_TRUE(
+      cluster_.GetMetadataService(0).ApplyTransaction({.writes = {{key, CellTableFormat::Encode(changed)}}}));
+  world_.RunFor(30s);
+  EXPECT_EQ(read_copy().version, expected.version);
+  EXPECT_TRUE(read_copy().cells == expected.cells);
+}
+
 TEST_F(CellTakeoverTest, StartsRegionalIdsOnceTheLostCellIsFenced) {
   cluster_.KillCell(0);
   CreateCall(5, "region-eu.new", 503);
