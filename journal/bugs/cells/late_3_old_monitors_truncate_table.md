@@ -8,4 +8,4 @@ Found by a model tester who upgraded two cells from 0.3.0 as the manual said. A 
 
 **Test.** `CellTakeoverTest.RewritesATableCopyThatDiffersAtTheSameVersion`. No test in the repository runs monitors of 0.3.0.
 
-**Cost.** With monitors of 0.3.0, a restored cell refuses joins from other cells until its monitors are upgraded.
+**Cost.** Until its monitors are upgraded, a restored cell refuses joins from other cells, and a cell that has returned has no partner.
