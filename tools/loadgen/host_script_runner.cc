@@ -132,6 +132,7 @@ void HostScriptRunner::ChangeMainCall(const HostStep& step) {
   if (step.action != kEnd && step.action != kReopen)
     return SendChange(step, {"PATCH", target, "", json::serialize(CreateBody(step.action))}, {});
   std::vector<Identity*> identities;
+  identities.reserve(identities_.size());
   for (auto& [name, identity] : identities_) identities.push_back(&identity);
   if (step.action == kReopen && !is_ended_) return;
   is_ended_ = step.action == kEnd;

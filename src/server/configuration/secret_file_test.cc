@@ -22,7 +22,8 @@ class SecretFileTest : public testing::Test {
 TEST_F(SecretFileTest, IgnoresAByteOrderMarkAndCrlf) {
   const std::string secret(32, 's');
   const std::string mark = "\xEF\xBB\xBF";
-  for (const std::string& content : {secret, secret + "\r\n", mark + secret, mark + " " + secret + "\r\n"}) {
+  const std::vector contents = {secret, secret + "\r\n", mark + secret, mark + " " + secret + "\r\n"};
+  for (const std::string& content : contents) {
     TomlReader reader = PrepareConfig(
         "webhook_url = 'https://example.com'\nwebhook_secret_file = 'secret'\nsip_address = '10.0.0.2:5060'\n"
         "sip_dial_realm = 'r'\nsip_dial_username = 'u'\nsip_dial_password_file = 'secret'",

@@ -139,7 +139,7 @@ TEST_F(CellCredentialsTest, RetiresNoCellThatHasObjectsToDelete) {
   RequestFrom(0, "POST", "/v1/cells/us-0/drain");
   participant.SendMessage(R"({"type": "leave"})");
   ASSERT_TRUE(world_.RunUntil([&] { return ListHomes("call").empty(); }, 3 * kHeadRetention));
-  const auto set_upload = [&](std::optional<UploadState> upload) {
+  const auto set_upload = [&](const std::optional<UploadState>& upload) {
     const auto update = cluster_.FindIncarnation(kUsNode)->GetRecordingService().GetCatalog().UpdateRecording(
         recording_id, [upload](RecordingRecord& record) -> Result<RecordingCatalog::Change> {
           record.upload = upload;
