@@ -173,7 +173,7 @@ test("the lobby opens and joins while the recording state is unknown", async (co
 });
 
 test("the lobby keeps refreshing after a failed admission", async (context) => {
-  const cluster = await Cluster.start(context, ["--nodes=1"]);
+  const cluster = await Cluster.start(context, ["--nodes=3"]);
   const guest = await Participant.open(cluster, cluster.joinUrls[0], "red");
   const { page } = guest;
   // The node answers the join, and the admission times out, as it does without a controller.
