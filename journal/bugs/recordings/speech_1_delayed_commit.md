@@ -11,3 +11,5 @@ Found by a model tester. TCP retransmitted `commit` after the client had closed 
 **Tests.** `SecondConnectionSpeechTest.MarksTheSpeechThatOvertakesTheCommit`, and its neighbours for the absence of false gaps.
 
 **What remains.** Up to 100 ms stay unmarked, and so does speech while three others speak. The audio feed gets no gap. A mute during a handover can give a false gap if the call's state does not list the speaker.
+
+**Second case.** The stricter speech check then failed `rolling_restart.toml` on real processes: one packet was missing at about a quarter of the handovers. The synthetic client sends on one connection at a time, and its first packet overtook the `commit`. The simulator had kept the two in order. A connection that has had at most five packets now saves them at the commit. `SecondConnectionSpeechTest.KeepsTheFirstPacketsOfAClientThatSendsOnOneConnectionAtATime` shows it.

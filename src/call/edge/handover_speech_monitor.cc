@@ -20,10 +20,21 @@ HandoverSpeechMonitor::HandoverSpeechMonitor(const Scheduler& scheduler, CallAud
       participant_id_(participant_id),
       registration_(audio.ObservePackets([this](const Frame& packet) { HandleStreamPacket(packet); })) {}
 
-void HandoverSpeechMonitor::AddPacket(const Frame& packet) {
-  if (!IsSpeechLevel(packet.audio_level)) return;
+void HandoverSpeechMonitor::AddPacket(const ReceivedFrame& received) {
+  if (++total_packet_count_ > kMaxInFlightPacketCount) first_packets_.clear();
+  if (!IsSpeechLevel(received.frame->audio_level)) return;
+  if (total_packet_count_ <= kMaxInFlightPacketCount) first_packets_.push_back(received);
   end_time_ = scheduler_.GetNow();
   if (packet_count_++ == 0) start_time_ = end_time_;
+}
+
+void HandoverSpeechMonitor::ClearPackets() {
+  packet_count_ = 0;
+  first_packets_.clear();
+}
+
+std::vector<ReceivedFrame> HandoverSpeechMonitor::TakeFirstPackets() {
+  return std::exchange(first_packets_, {});
 }
 
 void HandoverSpeechMonitor::HandleStreamPacket(const Frame& packet) {
@@ -32,7 +43,7 @@ void HandoverSpeechMonitor::HandleStreamPacket(const Frame& packet) {
   const Timestamp now = speech_times_[packet.participant_id] = scheduler_.GetNow();
   std::erase_if(speech_times_, [now](const auto& entry) { return now - entry.second > kSlotRetention; });
   // The previous edge also records a speaker for whom its stream has no slot.
-  if (speech_times_.size() >= kMaxAudioReceiveSlots) ClearPackets();
+  if (speech_times_.size() >= kMaxAudioReceiveSlots) packet_count_ = 0;
 }
 
 void HandoverSpeechMonitor::MarkMissingSpeech() {

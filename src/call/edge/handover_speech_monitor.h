@@ -1,8 +1,10 @@
 #pragma once
 
 #include <map>
+#include <vector>
 
 #include "call/edge/call_audio.h"
+#include "rtc/rtp/received_frame.h"
 
 namespace ronde {
 
@@ -15,9 +17,12 @@ class HandoverSpeechMonitor {
   HandoverSpeechMonitor(const Scheduler& scheduler, CallAudio& audio, ParticipantId participant_id);
 
   // Takes the packets of the handover's connection.
-  void AddPacket(const Frame& packet);
+  void AddPacket(const ReceivedFrame& received);
   // The packets so far are not missing from the recording.
-  void ClearPackets() { packet_count_ = 0; }
+  void ClearPackets();
+  // Returns the packets of a client that began to send here only with its `commit`, which they overtook. The
+  // previous connection has not carried them.
+  std::vector<ReceivedFrame> TakeFirstPackets();
   // Gives the recording a marker for the remaining packets.
   void MarkMissingSpeech();
 
@@ -27,6 +32,9 @@ class HandoverSpeechMonitor {
   const Scheduler& scheduler_;
   CallAudio& audio_;
   const ParticipantId participant_id_;
+  int64_t total_packet_count_ = 0;
+  // Empty once the connection has carried more than can overtake a message.
+  std::vector<ReceivedFrame> first_packets_;
   // Of the speech since the previous connection's last packet.
   int packet_count_ = 0;
   Timestamp start_time_;

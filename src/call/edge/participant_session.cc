@@ -442,7 +442,11 @@ void ParticipantSession::HandleTurn(WallTime turn_time) {
 void ParticipantSession::CommitHandover(const SwitchState& state) {
   if (!std::exchange(is_handover_pending_, false)) return;
   context_.counters.Increment("edge_handovers");
-  // It is not saved, since the client may have muted the previous connection.
+  if (access_ == Access::kAdmitted) {
+    unadmitted_audio_ = handover_speech_->TakeFirstPackets();
+    RecordUnadmittedAudio();
+  }
+  // Longer speech is not saved, since the client may have muted the previous connection.
   std::exchange(handover_speech_, nullptr)->MarkMissingSpeech();
   for (const auto& [track_index, source] : sources_by_track_) {
     if (source.video_ingress) source.video_ingress->AdoptKeyframeRequests(state);
@@ -484,7 +488,7 @@ void ParticipantSession::HandleFrame(const ReceivedFrame& received) {
   if (source.audio_ingress && handover_speech_ && access_ == Access::kAdmitted &&
       !received.lacks_audio_level) {
     IsMicrophoneDisabled(call_.GetState(), participant_.id) ? handover_speech_->ClearPackets()
-                                                            : handover_speech_->AddPacket(*received.frame);
+                                                            : handover_speech_->AddPacket(received);
   }
   // An isolated node cannot learn of a removal or a mute, which the cluster confirms without it.
   if (DetectIsolation() || call_.GetControllerLink().IsInterrupted() || is_handover_pending_ ||

@@ -171,6 +171,15 @@ TEST_F(SecondConnectionSpeechTest, MarksTheSpeechThatOvertakesTheCommit) {
   StopAndExpectCoverage();
 }
 
+TEST_F(SecondConnectionSpeechTest, KeepsTheFirstPacketsOfAClientThatSendsOnOneConnectionAtATime) {
+  timer_.Stop();
+  OpenSecondConnection(/*is_handover=*/true);
+  timer_.StartPeriodic(20ms);
+  CommitHandover(70ms);
+  world_.RunFor(2s);
+  EXPECT_THAT(StopAndExpectCoverage(), IsEmpty());
+}
+
 TEST_F(SecondConnectionSpeechTest, MarksTheSpeechOfAHandoverThatEndsWithoutItsCommit) {
   OpenSecondConnection(/*is_handover=*/true);
   speaker_->CloseConnection();
