@@ -45,6 +45,7 @@ class CallController {
   // Sends the message to every edge of the call.
   Status PublishData(const DataMessage& message);
   void HandleNodeRevoked(NodeIdentity node);
+  void HandleRenditionPreempted(const RenditionKey& key) { renditions_.RefreshRendition(key); }
   void HandleLeaseChange() { ScheduleUpdate(); }
   void HandleAudioFeedChange() { ScheduleUpdate(); }
   // Returns the call's audio feed, after bringing its edges up to date.

@@ -7,6 +7,7 @@
 #include "call/protocol/controller_link.h"
 #include "call/state/apply_command.h"
 #include "cluster/cells/call_directory.h"
+#include "pipeline/encoding/preemption_message.h"
 #include "recording/model/messages.h"
 
 namespace ronde {
@@ -77,6 +78,11 @@ ControllerService::ControllerService(const ControllerContext& context, Recording
       messenger.RegisterHandler<SpeakerClaim>([this](const MessageSender&, const SpeakerClaim& claim) {
         if (CallController* controller = FindController(claim.call_id))
           controller->HandleSpeakerClaim(claim.participant_id);
+      }));
+  registrations_.push_back(messenger.RegisterHandler<RenditionPreemptedMessage>(
+      [this](const MessageSender&, const RenditionPreemptedMessage& message) {
+        if (CallController* controller = FindController(message.call_id))
+          controller->HandleRenditionPreempted(message.key);
       }));
   registrations_.push_back(messenger.RegisterRequestHandler<RosterRequest>(
       [this](const MessageSender& sender, const RosterRequest& request, const auto& responder) {

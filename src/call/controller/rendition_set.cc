@@ -140,6 +140,11 @@ void RenditionSet::HandleNodeRevoked(NodeIdentity node) {
   for (const auto& [key, entry] : entries_) entry.supervisor->HandleNodeRevoked(node);
 }
 
+void RenditionSet::RefreshRendition(const RenditionKey& key) {
+  if (const auto entry = entries_.find(key); entry != entries_.end())
+    entry->second.supervisor->ScheduleRefresh();
+}
+
 void RenditionSet::StopRendition(const RenditionKey& key, bool keeps_writer) {
   if (const auto entry = entries_.extract(key)) entry.mapped().supervisor->StopRendition(keeps_writer);
 }

@@ -54,6 +54,7 @@ class RenditionSet {
   void AdoptRenditions(std::span<const RenditionStatus> statuses);
   void ApplyDemand(const RenditionDemand& demand);
   void HandleNodeRevoked(NodeIdentity node);
+  void RefreshRendition(const RenditionKey& key);
   // For a controller without a lease: applies `demand` only to the composite of its suspended writer.
   void ResumeRecording(const RenditionDemand& demand);
   void StopRendition(const RenditionKey& key, bool keeps_writer);

@@ -44,7 +44,11 @@ void RenditionSupervisor::SetSpecification(RenditionSpecification specification)
                            specification_->recording_id != specification.recording_id ||
                            specification_->audio_locations != specification.audio_locations;
   specification_ = std::move(specification);
-  if (!has_changed) return;
+  if (has_changed) ScheduleRefresh();
+}
+
+void RenditionSupervisor::ScheduleRefresh() {
+  if (!specification_) return;
   has_unsent_changes_ = true;
   if (!awaited_node_ && !is_reading_owner_ && !refusal_) timer_.StartNoLaterThan(context_.scheduler.GetNow());
 }

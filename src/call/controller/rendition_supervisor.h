@@ -43,6 +43,8 @@ class RenditionSupervisor {
   // The previous controller had seen the rendition run.
   void MarkAsStarted() { has_run_ = true; }
   void HandleNodeRevoked(NodeIdentity node);
+  // Sends the next request at once, or after the response that is awaited.
+  void ScheduleRefresh();
   // Frees the rendition's slot. Destroy this object afterwards.
   void StopRendition(bool keeps_writer);
 

@@ -4,6 +4,7 @@
 
 #include "pipeline/encoding/compositor.h"
 #include "pipeline/encoding/placement_nodes.h"
+#include "pipeline/encoding/preemption_message.h"
 #include "pipeline/encoding/request_validation.h"
 #include "pipeline/encoding/transcoder.h"
 
@@ -289,7 +290,10 @@ bool RenditionHost::PreemptRendition() {
   });
   if (victim == renditions_.end() || !victim->second->IsProvisional(now)) return false;
   environment_.counters.Increment("encoding_preemptions");
-  StopRendition(RenditionId(victim->first), "preempted");
+  const RenditionId id = victim->first;
+  const NodeId controller_id = victim->second->requester.id;
+  StopRendition(id, "preempted");
+  messenger_.Send(controller_id, RenditionPreemptedMessage{id.call_id, id.key});
   return true;
 }
 
