@@ -80,6 +80,9 @@ void FrameAssembler::SkipGaps(Timestamp now, TimeDelta skip_delay, Output& outpu
     }
     SkipTo(*target, output);
   }
+  if (has_early_markers_ && partial_frame_ && is_at_frame_boundary_ &&
+      now - partial_frame_->received.arrival_time >= kEarlyMarkerTimeout)
+    FinishFrame(output);
 }
 
 std::optional<Timestamp> FrameAssembler::GetGapStartTime() const {
@@ -110,7 +113,13 @@ void FrameAssembler::ConsumePacket(const VideoPacket& packet,
     }
     return;
   }
-  if (partial_frame_ && partial_frame_->received.rtp_timestamp != packet.rtp_timestamp) {
+  const bool is_h264 = packet.codec == Codec::kH264;
+  if (is_h264 && descriptor && finished_frame_ && finished_frame_->rtp_timestamp == packet.rtp_timestamp)
+    ResumeFinishedFrame(packet, *descriptor);
+  // A sender's RTP clock can be constant.
+  if (partial_frame_ &&
+      (partial_frame_->received.rtp_timestamp != packet.rtp_timestamp ||
+       (is_at_frame_boundary_ && partial_frame_->has_picture && descriptor && descriptor->starts_picture))) {
     // An H.264 sender may omit the marker (RFC 6184, section 5.1). In another format, the sender discarded
     // the rest of the frame before it numbered the packets, as libwebrtc does when it stops a layer.
     if (partial_frame_->codec == Codec::kH264) {
@@ -125,10 +134,14 @@ void FrameAssembler::ConsumePacket(const VideoPacket& packet,
   if (!descriptor) return DiscardFrame();
   if (!partial_frame_) {
     if (!follows_frame_end && !descriptor->is_frame_start) return DiscardFrame();
+    if (has_early_markers_ && descriptor->continues_picture) return DiscardFrame();
+    // A keyframe is several times the size of the frames that follow.
+    if (finished_frame_ && finished_frame_->is_keyframe) bitstream_ = Bytes();
     partial_frame_ = {
         packet.codec, *descriptor, {.rtp_timestamp = packet.rtp_timestamp, .csrc = packet.csrc}};
     bitstream_.clear();
   }
+  finished_frame_.reset();
   Depacketizer& depacketizer = GetDepacketizer(packet.codec);
   if (!packet.dependency_descriptor.empty())
     depacketizer.ReadDependencyDescriptor(packet.dependency_descriptor);
@@ -144,7 +157,23 @@ void FrameAssembler::ConsumePacket(const VideoPacket& packet,
   received.was_retransmitted |= packet.is_retransmission;
   ++received.packet_count;
   if (packet.quarter_turn_count) partial_frame_->quarter_turn_count = packet.quarter_turn_count;
-  if (packet.has_marker) FinishFrame(output);
+  partial_frame_->has_picture |= descriptor->has_slice;
+  // A marker cannot end a frame inside a fragmented unit.
+  has_early_markers_ |= packet.has_marker && descriptor->ends_inside_unit;
+  if (packet.has_marker && !(is_h264 && has_early_markers_)) FinishFrame(output);
+}
+
+void FrameAssembler::ResumeFinishedFrame(const VideoPacket& packet, const PayloadDescriptor& descriptor) {
+  if (finished_frame_->has_picture) {
+    if (!descriptor.continues_picture) return;
+    has_early_markers_ = true;
+    // The receivers have a part of the picture. Only a keyframe can be decoded a second time.
+    if (!finished_frame_->is_keyframe) return loss_filter_.RecordMissingReference();
+  }
+  partial_frame_ = {.codec = packet.codec,
+                    .descriptor = descriptor,
+                    .received = {.rtp_timestamp = packet.rtp_timestamp, .csrc = packet.csrc},
+                    .has_picture = finished_frame_->has_picture};
 }
 
 void FrameAssembler::ConsumeBufferedPackets(bool was_delayed_by_loss, Output& output) {
@@ -172,9 +201,8 @@ void FrameAssembler::FinishFrame(Output& output) {
     return DiscardFrame();
   }
   PartialFrame partial = *std::exchange(partial_frame_, std::nullopt);
+  finished_frame_ = {partial.received.rtp_timestamp, status != FrameStatus::kNoPicture, frame->is_keyframe};
   if (status == FrameStatus::kNoPicture) return;
-  // A keyframe is several times the size of the frames that follow.
-  if (frame->is_keyframe) bitstream_ = Bytes();
 
   if (depacketizer.IsReferenceMissing()) loss_filter_.RecordMissingReference();
   partial.descriptor.is_keyframe = frame->is_keyframe;
@@ -215,6 +243,7 @@ TimeDelta FrameAssembler::ComputeInitialDelay(uint32_t rtp_timestamp, Timestamp 
 
 void FrameAssembler::DiscardFrame() {
   partial_frame_.reset();
+  finished_frame_.reset();
   loss_filter_.RecordGap();
   needs_keyframe_ = loss_filter_.IsBaseLayerBroken();
 }
@@ -242,7 +271,8 @@ std::optional<int64_t> FrameAssembler::FindDecodableFrame(bool is_keyframe_requi
     if (packet.payload.empty()) continue;
     // An H.264 packet need not show that it starts a frame.
     const bool is_h264_start =
-        std::exchange(follows_frame_end, packet.has_marker) && packet.codec == Codec::kH264;
+        std::exchange(follows_frame_end, packet.has_marker) && packet.codec == Codec::kH264 &&
+        !(has_early_markers_ && buffered.descriptor && buffered.descriptor->continues_picture);
     if (!buffered.descriptor || (first_packet && first_packet->rtp_timestamp != packet.rtp_timestamp))
       first_packet = nullptr;
     if (!first_packet) {

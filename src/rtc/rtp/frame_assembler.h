@@ -60,6 +60,8 @@ class FrameAssembler {
   bool NeedsKeyframe() const { return needs_keyframe_ && !IsReceivingKeyframe(); }
 
   static constexpr TimeDelta kMaxGapDuration = 2s;
+  // `SkipGaps` ends a frame this long after a marker that may be early.
+  static constexpr TimeDelta kEarlyMarkerTimeout = 500ms;
 
  private:
   struct BufferedPacket {
@@ -72,12 +74,21 @@ class FrameAssembler {
     PayloadDescriptor descriptor;
     ReceivedFrame received;
     std::optional<uint8_t> quarter_turn_count;
+    bool has_picture = false;
+  };
+  // A frame that the last consumed packet has ended. `bitstream_` still has it.
+  struct FinishedFrame {
+    uint32_t rtp_timestamp = 0;
+    bool has_picture = false;
+    bool is_keyframe = false;
   };
 
   Depacketizer& GetDepacketizer(Codec codec);
   // `descriptor` is absent for padding and malformed payloads.
   void ConsumePacket(const VideoPacket& packet, const std::optional<PayloadDescriptor>& descriptor,
                      Output& output);
+  // Call for an H.264 packet that has the timestamp of a frame which a marker has just ended.
+  void ResumeFinishedFrame(const VideoPacket& packet, const PayloadDescriptor& descriptor);
   void ConsumeBufferedPackets(bool was_delayed_by_loss, Output& output);
   void FinishFrame(Output& output);
   TimeDelta ComputeInitialDelay(uint32_t rtp_timestamp, Timestamp arrival_time) const;
@@ -93,7 +104,11 @@ class FrameAssembler {
   size_t buffered_byte_count_ = 0;
   std::optional<PartialFrame> partial_frame_;
   Bytes bitstream_;                    // Of `partial_frame_`; keeps its capacity, except after a keyframe.
-  bool is_at_frame_boundary_ = false;  // The last consumed packet ended a frame.
+  bool is_at_frame_boundary_ = false;  // The last consumed packet ended a frame, or had a marker.
+  // The sender has set a marker inside an H.264 picture, which RFC 6184, section 5.1 tells receivers to
+  // tolerate. The next picture or a pause then ends a frame.
+  bool has_early_markers_ = false;
+  std::optional<FinishedFrame> finished_frame_;
   bool needs_keyframe_ = false;
   uint16_t rotation_ = 0;  // A sender need signal it only on keyframes and on changes.
   std::optional<Codec> decoded_codec_;

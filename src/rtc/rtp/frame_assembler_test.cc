@@ -180,6 +180,70 @@ TEST_F(FrameAssemblerTest, EndsFrameWithoutMarkerAtNextTimestamp) {
   EXPECT_EQ(output.size(), 1);
 }
 
+class EarlyMarkerTest : public FrameAssemblerTest {
+ protected:
+  void AddMarkedPayloads(const std::vector<Bytes>& payloads, uint32_t rtp_timestamp) {
+    for (const Bytes& payload : payloads) AddPayload(Codec::kH264, payload, rtp_timestamp, true);
+  }
+  std::vector<Bytes> ListFramesAfterPause() {
+    assembler.SkipGaps(Timestamp(FrameAssembler::kEarlyMarkerTimeout), 0s, output);
+    std::vector<Bytes> frames;
+    for (const AssembledFrame& assembled : output) frames.push_back(assembled.received.frame->payload);
+    return frames;
+  }
+
+  const Bytes second_idr_slice_ = {0x65, 0x48, 0x84};
+  const Bytes first_slice_ = {0x41, 0x9a};
+  const Bytes second_slice_ = {0x41, 0x4a};
+  const Bytes keyframe_ = JoinUnits({kSps, kPps, kIdrSlice, second_idr_slice_});
+  const Bytes picture_ = JoinUnits({first_slice_, second_slice_});
+};
+
+TEST_F(EarlyMarkerTest, JoinsSlicesAndRepeatsTheFirstKeyframeWhole) {
+  for (const uint32_t step : {3000, 0}) {
+    std::destroy_at(&assembler);
+    std::construct_at(&assembler, counters);
+    output.clear();
+    AddMarkedPayloads({kSps, kPps, kIdrSlice, second_idr_slice_}, 0);
+    AddMarkedPayloads({first_slice_, second_slice_}, step);
+    AddMarkedPayloads({kSps, kPps, kIdrSlice, second_idr_slice_}, 2 * step);
+    AddMarkedPayloads({first_slice_, second_slice_}, 3 * step);
+    EXPECT_EQ(ListFramesAfterPause(),
+              std::vector({JoinUnits({kSps, kPps, kIdrSlice}), keyframe_, picture_, keyframe_, picture_}));
+    EXPECT_FALSE(assembler.NeedsKeyframe());
+  }
+}
+
+TEST_F(EarlyMarkerTest, JoinsFragmentsThatEachHaveAMarker) {
+  AddMarkedPayloads({kSps, kPps, {0x7c, 0x85, 0x88}, {0x7c, 0x45, 0x84}, second_idr_slice_}, 0);
+  EXPECT_EQ(ListFramesAfterPause(), std::vector({keyframe_}));
+}
+
+TEST_F(EarlyMarkerTest, NeedsKeyframeIfAPredictedPictureRevealsThem) {
+  AddMarkedPayloads({kSps, kPps, kIdrSlice}, 0);
+  AddMarkedPayloads({first_slice_, second_slice_}, 3000);
+  EXPECT_TRUE(assembler.NeedsKeyframe());
+  output.clear();
+  AddMarkedPayloads({kSps, kPps, kIdrSlice, second_idr_slice_}, 6000);
+  EXPECT_EQ(ListFramesAfterPause(), std::vector({keyframe_}));
+}
+
+TEST_F(EarlyMarkerTest, StartsNoFrameAtALaterSliceAfterALoss) {
+  AddMarkedPayloads({kSps, kPps, kIdrSlice, second_idr_slice_}, 0);
+  AddMarkedPayloads({first_slice_}, 3000);
+  output.clear();
+  next_sequence_number += 4;
+  AddMarkedPayloads({second_idr_slice_, second_idr_slice_}, 6000);
+  AddMarkedPayloads({kSps, kPps, kIdrSlice, second_idr_slice_}, 9000);
+  EXPECT_EQ(ListFramesAfterPause(), std::vector({keyframe_}));
+}
+
+TEST_F(EarlyMarkerTest, KeepsARecoveryPointThatHasItsOwnMarker) {
+  AddMarkedPayloads({kSps, kPps, {0x06, 0x06, 0x01, 0x84, 0x80}, first_slice_}, 0);
+  ASSERT_EQ(output.size(), 1);
+  EXPECT_TRUE(output[0].received.frame->is_keyframe);
+}
+
 TEST_F(FrameAssemblerTest, DropsVp8FrameWhoseLastPacketsTheSenderDiscarded) {
   AddPayload(Codec::kVp8, kVp8Keyframe, 1, true);
   AddPayload(Codec::kVp8, {0x10, 0x11, 0, 0}, 2, false);
@@ -214,6 +278,7 @@ TEST_F(FrameAssemblerTest, DropsH264FrameWithUnterminatedFragment) {
   AddPayload(Codec::kH264, kSps, 1, false);
   AddPayload(Codec::kH264, kPps, 1, false);
   AddPayload(Codec::kH264, {0x7c, 0x85, 0x88}, 1, true);
+  AddPayload(Codec::kH264, {0x41, 0x9a}, 2, true);
   EXPECT_TRUE(output.empty());
   EXPECT_TRUE(assembler.NeedsKeyframe());
   EXPECT_EQ(counters.malformed_frames, 1);

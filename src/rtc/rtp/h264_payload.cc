@@ -127,6 +127,7 @@ void H264SingleUnitPacketizer::SplitFrame(const Frame& frame, size_t max_size,
 std::optional<PayloadDescriptor> H264Depacketizer::ParsePayload(ByteView payload) const {
   if (payload.empty()) return std::nullopt;
   PayloadDescriptor descriptor;
+  bool is_first_unit = true;
   const auto inspect_unit = [&](ByteView unit) {
     const H264UnitType type = GetH264UnitType(unit[0]);
     // The first bit of a slice header is set if first_mb_in_slice is zero.
@@ -134,12 +135,21 @@ std::optional<PayloadDescriptor> H264Depacketizer::ParsePayload(ByteView payload
     descriptor.is_frame_start |= type == H264UnitType::kIdrSlice && is_first_slice && has_parameter_sets_ &&
                                  !do_keyframes_have_parameter_sets_;
     descriptor.is_keyframe |= type == H264UnitType::kIdrSlice;
-    descriptor.is_frame_start |=
+    const bool precedes_slices =
         type == H264UnitType::kSequenceParameterSet || type == H264UnitType::kAccessUnitDelimiter;
+    descriptor.is_frame_start |= precedes_slices;
+    const bool is_slice =
+        unit.size() > 1 && (type == H264UnitType::kSlice || type == H264UnitType::kIdrSlice);
+    descriptor.has_slice |= is_slice;
+    if (!std::exchange(is_first_unit, false)) return;
+    descriptor.continues_picture = is_slice && !is_first_slice;
+    descriptor.starts_picture = precedes_slices || (is_slice && is_first_slice);
   };
   if (GetH264UnitType(payload[0]) == H264UnitType::kFragment) {
     if (payload.size() < kFragmentHeaderSize) return std::nullopt;
-    if ((payload[1] & kFragmentStartBit) != 0) inspect_unit(payload.subspan(1));
+    descriptor.continues_picture = (payload[1] & kFragmentStartBit) == 0;
+    descriptor.ends_inside_unit = (payload[1] & kFragmentEndBit) == 0;
+    if (!descriptor.continues_picture) inspect_unit(payload.subspan(1));
   } else if (!VisitUnits(payload, inspect_unit)) {
     return std::nullopt;
   }

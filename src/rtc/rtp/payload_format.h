@@ -44,6 +44,13 @@ struct PayloadDescriptor {
   uint8_t temporal_layer = 0;
   bool is_layer_sync = false;
   uint8_t header_size = 0;
+  // Only for H.264, whose marker bit is unreliable: the payload continues a unit, or starts with a slice
+  // other than a picture's first.
+  bool continues_picture = false;
+  // Likewise: it starts with a picture's first slice, a delimiter or an SPS.
+  bool starts_picture = false;
+  bool has_slice = false;
+  bool ends_inside_unit = false;
 };
 
 enum class FrameStatus : uint8_t { kComplete, kNoPicture, kMalformed };
