@@ -67,6 +67,12 @@ bool CallAudio::FinishRecording(const std::string& recording_id, TimeDelta start
   return true;
 }
 
+void CallAudio::FinishLedger() {
+  if (!recording_id_) return;
+  speech_sink_->SetRecording(std::nullopt);
+  speech_sink_->SetRecording(recording_id_);
+}
+
 std::optional<TimeDelta> CallAudio::FindUncommittedAge() const {
   const std::optional<TrackStatus> status = speech_sink_ ? speech_sink_->GetTrackStatus() : std::nullopt;
   std::optional<TimeDelta> age;

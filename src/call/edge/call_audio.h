@@ -67,6 +67,8 @@ class CallAudio {
   // Ends a recording that was started `start_age` ago and has been stopped, whatever the call's state shows.
   // Returns false if speech for it is lost without a marker.
   bool FinishRecording(const std::string& recording_id, TimeDelta start_age);
+  // Closes the track ledger. Further speech opens another one.
+  void FinishLedger();
   // The listener gets the other participants' audio on its audio receive slots until it is unregistered.
   // With a single slot it gets a mix, in the codec of the slot's first format.
   Registration AddListener(ParticipantId participant_id, MediaConnection& connection);

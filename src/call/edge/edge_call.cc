@@ -471,9 +471,16 @@ SpeechStatus EdgeCall::GetSpeechStatus() {
       local.may_publish_microphone =
           local.member->HasMicrophone() && local.member->GetAccess().CanPublish(SourceKind::kMicrophone);
     }
-    status.has_microphone |= local.may_publish_microphone;
+    status.has_microphone |=
+        local.may_publish_microphone && (!is_exit_near_ || local.participant.has_microphone);
   }
   return status;
+}
+
+void EdgeCall::SetExitNear(bool is_near) {
+  if (std::exchange(is_exit_near_, is_near) != is_near) controller_link_.ScheduleReport();
+  const bool is_silent = is_near && !GetSpeechStatus().has_microphone;
+  if (!std::exchange(is_silent_before_exit_, is_silent) && is_silent) audio_.FinishLedger();
 }
 
 void EdgeCall::HandleStateChange(const CallState& previous_state) {

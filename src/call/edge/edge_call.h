@@ -144,6 +144,9 @@ class EdgeCall {
   size_t CountSenders() const;
   // True once nothing is left to serve or to report.
   bool HasUncommittedChanges() const { return !session_link_.IsIdle() || controller_link_.IsSpeechEdge(); }
+  // Call repeatedly before the node exits with its remaining clients. If all their microphones are muted, the
+  // edge confirms its speech, so that the exit leaves no speech gap. An unmute lists it again.
+  void SetExitNear(bool is_near);
   bool IsIdle() const {
     return participants_.empty() && standbys_.empty() && controller_link_.IsSynchronized() &&
            !HasUncommittedChanges();
@@ -215,6 +218,8 @@ class EdgeCall {
   std::map<RenditionKey, std::map<ParticipantId, int>> composite_viewers_;
   ControllerLink controller_link_;
   SessionLink session_link_{call_id_, context_.scheduler, context_.messenger, context_.membership};
+  bool is_exit_near_ = false;
+  bool is_silent_before_exit_ = false;
   DataSequence data_sequence_{context_, call_id_, controller_link_.GetController(),
                               std::bind_front(&EdgeCall::DeliverData, this)};
   // Three intervals of `SampleQuality`.

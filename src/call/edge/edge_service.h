@@ -25,6 +25,10 @@ class EdgeService {
   OverloadControl& GetOverloadControl() { return host_.overload; }
   const std::map<CallId, EdgeCall>& GetCalls() const { return calls_; }
   size_t CountParticipants() const;
+  // See `EdgeCall::SetExitNear`.
+  void SetExitNear(bool is_near) {
+    for (auto& [call_id, call] : calls_) call.SetExitNear(is_near);
+  }
   std::map<uint64_t, ClientConnection>& GetConnections() { return connections_; }
 
  private:

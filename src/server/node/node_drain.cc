@@ -12,6 +12,8 @@ constexpr TimeDelta kStepInterval = 100ms;
 constexpr TimeDelta kMinDuration = 1200ms;
 // For the last records of the call history, which the disk of a drained node keeps too.
 constexpr TimeDelta kHistoryTimeout = 500ms;
+// Before a timeout, the edge has this long to confirm the speech of the clients that remain.
+constexpr TimeDelta kExitNoticeDuration = 2s;
 // Lets the last packets leave while the node has its lease.
 constexpr TimeDelta kFinishDelay = 3ms;
 
@@ -78,6 +80,7 @@ void NodeDrain::ContinueDrain() {
   progress_.stored_recording_count = static_cast<uint32_t>(recording_service_.GetUnevacuatedCount());
   const bool is_history_copied =
       context_.history->HandOverRecords(GetState() == DrainState::kDecommissioning);
+  UpdateExitTime();
   if (!IsFinished()) return timer_.StartAfter(kStepInterval);
   const Timestamp now = context_.scheduler.GetNow();
   if (!history_deadline_) history_deadline_ = now + (is_evacuated_ ? kTimeout : kHistoryTimeout);
@@ -94,14 +97,27 @@ void NodeDrain::FinishEvacuation(const Status& status) {
   if (!status) spdlog::error("event=decommission_failed error={:?}", status.GetError().message);
 }
 
+void NodeDrain::UpdateExitTime() {
+  const Timestamp now = context_.scheduler.GetNow();
+  const std::optional<Timestamp> time =
+      is_evacuating_ && !has_evacuation_ended_ ? request_time_ : start_time_;
+  if (!time || now < *time + kTimeout - kExitNoticeDuration) {
+    exit_time_.reset();
+  } else if (!exit_time_) {
+    exit_time_ = std::max(*time + kTimeout, now + kExitNoticeDuration - kStepInterval);
+  }
+  edge_.SetExitNear(exit_time_.has_value());
+}
+
 bool NodeDrain::IsFinished() const {
   const Timestamp now = context_.scheduler.GetNow();
-  if (is_evacuating_ && !has_evacuation_ended_) return request_time_ && now - *request_time_ >= kTimeout;
+  if (exit_time_ && now >= *exit_time_) return true;
+  if (is_evacuating_ && !has_evacuation_ended_) return false;
   const Membership& membership = context_.membership;
   const bool has_other_node = std::ranges::any_of(membership.GetLiveNodes(), [&](const NodeRecord& node) {
     return !node.IsDraining() && node.identity != membership.GetSelf().identity;
   });
-  if (!has_other_node || now - *start_time_ >= kTimeout) return true;
+  if (!has_other_node) return true;
   // A leave that is lost with this process would count as a lost connection.
   const auto has_uncommitted_changes = [](const auto& entry) { return entry.second.HasUncommittedChanges(); };
   if (std::ranges::any_of(edge_.GetCalls(), has_uncommitted_changes)) return false;

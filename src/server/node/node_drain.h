@@ -48,6 +48,7 @@ class NodeDrain {
   void WriteMark();
   void ContinueDrain();
   void FinishEvacuation(const Status& status);
+  void UpdateExitTime();
   bool IsFinished() const;
 
   EdgeService& edge_;
@@ -61,6 +62,7 @@ class NodeDrain {
   DrainProgress progress_;
   std::optional<Timestamp> start_time_;
   std::optional<Timestamp> request_time_;
+  std::optional<Timestamp> exit_time_;  // Set shortly before the timeout.
   std::optional<Timestamp> history_deadline_;
   bool is_writing_mark_ = false;
   bool is_evacuating_ = false;

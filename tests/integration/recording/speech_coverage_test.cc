@@ -265,14 +265,48 @@ TEST_F(SpeechCoverageTest, DrainsOfTheControllerAndAnEdgeLeaveNoGap) {
   ExpectStopWithoutSpeechGap();
 }
 
-TEST_F(SpeechCoverageTest, KnownIssueADrainThatAMutedClientOutlastsLeavesNoGap) {
+TEST_F(SpeechCoverageTest, ADrainThatAMutedClientOutlastsLeavesNoGap) {
   Join("alice", controller_index_);
   JoinMuted(edge_index_);
   StartRecording();
   cluster_.DrainNode(edge_index_);
   world_.RunFor(25s);
+  ExpectStopWithoutSpeechGap();
+}
+
+TEST_F(SpeechCoverageTest, ADrainOfTheControllerThatAMutedSpeakerOutlastsLeavesNoGap) {
+  Join("alice", edge_index_);
+  ScriptedParticipant& bob = Join("bob", controller_index_);
+  StartRecording();
+  Speak(bob, 1s);
+  bob.SendMessage(R"({"type": "source", "kind": "microphone", "enabled": false})");
+  cluster_.DrainNode(controller_index_);
+  world_.RunFor(25s);
+  ExpectStopWithoutSpeechGap();
+}
+
+TEST_F(SpeechCoverageTest, MarksAnUnmuteJustBeforeTheTimeoutOfADrain) {
+  Join("alice", controller_index_);
+  ScriptedParticipant& bob = JoinMuted(edge_index_);
+  StartRecording();
+  cluster_.DrainNode(edge_index_);
+  world_.RunFor(19700ms);
+  Unmute(bob);
+  Speak(bob, 1s);
+  world_.RunFor(10s);
+  speech_start_time_ += 100ms;
+  ExpectMarkedSpeech();
+}
+
+// No survivor can tell this run from one in which Bob has unmuted in the node's last moments.
+TEST_F(SpeechCoverageTest, KnownIssueACrashOfAnEdgeWithOnlyMutedMicrophonesLeavesNoGap) {
+  Join("alice", controller_index_);
+  JoinMuted(edge_index_);
+  StartRecording();
+  cluster_.KillNode(edge_index_);
+  world_.RunFor(10s);
   EXPECT_EQ(RequestJson("POST", path_ + "/stop").at("state"), "stopped");
-  ExpectKnownIssue("SPEECH-3", RequestJson("GET", path_).at("speech_gaps").as_array().empty());
+  ExpectKnownIssue("OPEN-39", RequestJson("GET", path_).at("speech_gaps").as_array().empty());
 }
 
 // The only participant's connection is lost for so long that its composite has stopped.
