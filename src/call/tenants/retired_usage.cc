@@ -50,10 +50,15 @@ Result<std::string> MergeBlocks(const MetadataEntry& entry, const std::vector<Me
   return UsageBlockFormat::Encode(*copy);
 }
 
-Task<Status> AddAllMetersToTotals(MetadataStore& store) {
+// An open or unreadable meter is an error unless `is_closed_only`.
+Task<Status> AddAllMetersToTotals(MetadataStore& store, bool is_closed_only) {
   const std::string prefix = GetMeterPrefix("");
-  const Result<std::vector<MetadataEntry>> meters = co_await ReadPrefix(store, prefix);
+  Result<std::vector<MetadataEntry>> meters = co_await ReadPrefix(store, prefix);
   if (!meters) co_return meters.GetError();
+  std::erase_if(*meters, [&](const MetadataEntry& entry) {
+    const Result<UsageMeter> meter = UsageMeterFormat::Decode(entry.value, entry.key);
+    return is_closed_only && (!meter || !meter->is_closed);
+  });
   for (auto next = meters->begin(); next != meters->end();) {
     const std::string tenant(GetTenant(GetCallOfMeter(next->key)));
     std::vector<MetadataEntry> batch;
@@ -64,6 +69,13 @@ Task<Status> AddAllMetersToTotals(MetadataStore& store) {
     if (!blocks) co_return blocks.GetError();
   }
   co_return kOk;
+}
+
+Task<Status> CopyAllTotals(const HomeContext& context) {
+  const std::string prefix(kUsageTotalsPrefix);
+  const Result<std::vector<MetadataEntry>> blocks = co_await ReadPrefix(context.metadata_store, prefix);
+  if (!blocks) co_return blocks.GetError();
+  co_return co_await CopyTotalsToDirectory(context, *blocks);
 }
 
 }  // namespace
@@ -93,13 +105,16 @@ Task<Status> CopyTotalsToDirectory(const HomeContext& context, std::vector<Metad
   co_return kOk;
 }
 
+Task<Status> CopyFinalUsageToDirectory(const HomeContext& context) {
+  // A tenant's node can add a meter first, which must not delay the copy of the other usage.
+  const Status addition = co_await AddAllMetersToTotals(context.metadata_store, /*is_closed_only=*/true);
+  const Status copy = co_await CopyAllTotals(context);
+  co_return copy ? addition : copy;
+}
+
 Task<Status> CopyAllUsageToDirectory(const HomeContext& context) {
-  Status status = co_await AddAllMetersToTotals(context.metadata_store);
-  if (!status) co_return status;
-  const std::string prefix(kUsageTotalsPrefix);
-  const Result<std::vector<MetadataEntry>> blocks = co_await ReadPrefix(context.metadata_store, prefix);
-  if (!blocks) co_return blocks.GetError();
-  status = co_await CopyTotalsToDirectory(context, *blocks);
+  Status status = co_await AddAllMetersToTotals(context.metadata_store, /*is_closed_only=*/false);
+  if (status) status = co_await CopyAllTotals(context);
   if (!status) co_return status;
   const Result<std::vector<WallTime>> restore_times = co_await ReadRestoreTimes(context.metadata_store);
   if (!restore_times) co_return restore_times.GetError();

@@ -14,6 +14,9 @@ namespace ronde {
 // `blocks` are keys and values of the local cell's totals.
 Task<Status> CopyTotalsToDirectory(const HomeContext& context, std::vector<MetadataEntry> blocks);
 
+// Adds the closed meters to the totals, and copies all totals.
+Task<Status> CopyFinalUsageToDirectory(const HomeContext& context);
+
 // For a cell without calls, before it is retired.
 Task<Status> CopyAllUsageToDirectory(const HomeContext& context);
 

@@ -37,6 +37,7 @@ TenantService::TenantService(const TenantContext& context)
     : context_(context),
       maintenance_timer_(context.scheduler, [this] { RunMaintenance(); }),
       tasks_(context.scheduler) {
+  if (context_.home != nullptr) auditor_.emplace(*context_.home);
   Messenger& messenger = context_.messenger;
   registrations_.push_back(messenger.RegisterRequestHandler<ReserveCapacityRequest>(
       [this](const MessageSender&, const ReserveCapacityRequest& request, const auto& responder) {

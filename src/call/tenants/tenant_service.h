@@ -2,6 +2,7 @@
 
 #include "call/home/home_context.h"
 #include "call/tenants/capacity_table.h"
+#include "call/tenants/usage_auditor.h"
 
 namespace ronde {
 
@@ -59,6 +60,7 @@ class TenantService {
 
   const TenantContext context_;
   std::map<std::string, Tenant> tenants_;
+  std::optional<UsageAuditor> auditor_;
   Timer maintenance_timer_;
   std::vector<Registration> registrations_;
   TaskSet tasks_;

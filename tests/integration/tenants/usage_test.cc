@@ -411,5 +411,52 @@ TEST_F(CellUsageTest, FlagsALostCellAndCountsItsCallOnceAfterItsReturn) {
               static_cast<double>(recording_times_us.back() - recording_times_us.front()) / 1e6, 0.01);
 }
 
+class LostCellUsageTest : public CellUsageTest {
+ protected:
+  LostCellUsageTest() {
+    for (const int cell_index : {0, 1})
+      EXPECT_TRUE(WaitForProtection(cell_index, ProtectionState::kProtected));
+    RunMeeting(0, "acme~call");
+    home_ = ListHomes("acme~call").at(0);
+  }
+
+  void RetireHomeAndExpectUsage() {
+    world_.RunFor(30s);
+    ASSERT_TRUE(WaitForProtection(home_, ProtectionState::kProtected));
+    cluster_.KillCell(home_);
+    ASSERT_TRUE(WaitForProtection(home_, ProtectionState::kMoved));
+    RequestFrom(kUsNode, "POST", fmt::format("/v1/cells/{}/retire-lost", GetCellName(home_)));
+    world_.RunFor(3s);
+    api_node_index_ = kUsNode;
+    EXPECT_GT(SumReportedSeconds(), 2);
+    EXPECT_NEAR(GetSeconds(GetUsage(), "participant"), SumReportedSeconds(), kRoundingSeconds);
+  }
+
+  int home_ = 0;
+};
+
+TEST_F(LostCellUsageTest, SurvivesRestartsBeforeItsMeterIsAdded) {
+  world_.RunFor(6s);
+  for (int index = 5 * home_; index < 5 * home_ + 5; ++index) {
+    cluster_.KillNode(index);
+    ASSERT_TRUE(cluster_.RestartNode(index, EventDisk::kKept));
+    world_.RunFor(500ms);
+  }
+  RetireHomeAndExpectUsage();
+}
+
+TEST_F(LostCellUsageTest, SurvivesARebuildOfTheDirectory) {
+  simulation::SimulatedMetadataService& directory = *cluster_.FindDirectoryService();
+  const auto backup = directory.TakeSnapshot();
+  world_.RunFor(40s);
+  directory.SetAvailable(false);
+  directory.RestoreSnapshot(backup);
+  directory.SetAvailable(true);
+  ASSERT_THAT(directory.ReadRange({"/ronde/directory/usage/", true}), testing::IsEmpty());
+  world_.RunFor(5s);
+  RequestFrom(0, "POST", "/v1/cells/rebuild-directory");
+  RetireHomeAndExpectUsage();
+}
+
 }  // namespace
 }  // namespace ronde::tools
