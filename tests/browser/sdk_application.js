@@ -15,6 +15,7 @@ const RECORDED_EVENTS = [
   "trackUnpublished",
   "activeSpeakerChanged",
   "dataReceived",
+  "serverDataReceived",
   "recordingChanged",
   "trackDowngraded",
   "trackRefused",

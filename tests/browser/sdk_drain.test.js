@@ -47,3 +47,25 @@ for (const [browserName, drainNode] of Object.entries(DRAIN_METHODS)) {
     });
   });
 }
+
+test("a mute during a handover reaches the new node before the commit", async (context) => {
+  const cluster = await Cluster.start(context, ["--nodes=3", "--ip=10.0.0.2"]);
+  const client = await SdkClient.join(cluster, 0, "alice", { cameraHeight: 0 });
+  await client.waitForStandby();
+  await client.evaluate(() => {
+    const { send } = WebSocket.prototype;
+    WebSocket.prototype.send = function (text) {
+      send.call(this, text);
+      const { type, handover } = JSON.parse(text);
+      if (this === app.handoverSocket && ["source", "commit"].includes(type)) app.handoverTypes.push(type);
+      if (type !== "switch" || !handover) return;
+      Object.assign(app, { handoverSocket: this, handoverTypes: [] });
+      queueMicrotask(() => app.room.localParticipant.setMicrophoneEnabled(false));
+    };
+  });
+  cluster.signalNode(0, "SIGTERM");
+  await waitUntilPasses(async () =>
+    assert.ok(await client.evaluate(() => app.handoverTypes?.includes("commit"))),
+  );
+  assert.deepEqual(await client.evaluate(() => app.handoverTypes), ["source", "commit"]);
+});

@@ -160,6 +160,23 @@ test("the SDK's session", async (context) => {
     );
   });
 
+  await runCase("drops a server message whose ID it has received", async () => {
+    await client.evaluate(async () => {
+      await node.join();
+      for (const [index, payload] of ["x", "y", "x", "z"].entries()) {
+        const sequence = { sequencer: `s${index}`, number: 1 };
+        const message = { sender: {}, from_server: true, message_id: payload, topic: "", payload, sequence };
+        node.socket.deliver({ type: "data", ...message });
+      }
+    });
+    await client.waitForEvent("serverDataReceived z");
+    const events = await client.listEvents("serverDataReceived");
+    assert.deepEqual(
+      events.map((event) => event.split(" ")[1]),
+      ["x", "y", "z"],
+    );
+  });
+
   await runCase("ends a mute that a new join does not repeat", async () => {
     await client.evaluate(async () => {
       await node.join();

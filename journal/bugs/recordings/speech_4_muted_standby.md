@@ -9,3 +9,5 @@ Found by a model tester, as a regression of holding a standby's speech. A viewer
 **Tests.** `SecondConnectionSpeechTest.HostMuteLeavesNoGapThroughAStandby` and `DisabledMicrophoneLeavesNoGapThroughAStandby`
 
 **What remains.** A client that mutes itself but sends on its standby still gets a gap if the state does not list it and another microphone is enabled.
+
+**The SDK's case (SPEECH-4b).** It applied a mute during a handover to the previous connection only. It now disables the source on both, which also keeps muted speech from the call between `commit` and the next `source` message.

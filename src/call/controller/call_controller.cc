@@ -337,9 +337,12 @@ Status CallController::PublishData(const DataMessage& message) {
     if (!settings_.GetAccess({.identity = message.sender_identity}).Allows(Permission::kPublishData))
       return Error{ErrorCode::kPermissionDenied, "the sender has lost the permission can_publish_data"};
   }
+  // A recipient can have resumed on an edge that has not seen the first delivery.
+  if (message.server_message_id && server_message_ids_.Contains(*message.server_message_id)) return kOk;
   DataLimiter& limiter = message.server_message_id ? server_data_limiter_ : data_limiter_;
   Status status = limiter.AdmitMessage(message, roster_.GetParticipantCount(), context_.scheduler.GetNow());
   if (!status) return status;
+  if (message.server_message_id) server_message_ids_.AddId(*message.server_message_id);
   DataDelivery delivery{call_id_, message};
   // Nodes of two cells can have the same incarnation.
   delivery.message.sequencer = ComputeHash(Serialize(state_.controller));

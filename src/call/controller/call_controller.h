@@ -15,6 +15,7 @@
 #include "call/protocol/call_timeline.h"
 #include "call/protocol/data_message.h"
 #include "call/protocol/inspection_messages.h"
+#include "call/protocol/recent_message_ids.h"
 
 namespace ronde {
 
@@ -114,6 +115,7 @@ class CallController {
   // Apart, so that participants cannot crowd out captions.
   DataLimiter server_data_limiter_;
   uint64_t data_sequence_number_ = 0;
+  RecentMessageIds server_message_ids_;
 
   Timestamp h264_end_time_ = Timestamp::min();
   Timestamp speaker_change_time_;

@@ -6,7 +6,6 @@ namespace {
 // A later message of the previous controller is dropped.
 constexpr TimeDelta kFlushTimeout = 1s;
 constexpr size_t kMaxWaitingCount = 1000;
-constexpr size_t kMaxServerMessageIdCount = 1000;
 
 }  // namespace
 
@@ -42,10 +41,8 @@ void DataSequence::PassWaitingMessages() {
 
 void DataSequence::PassMessage(const DataMessage& message) {
   if (message.server_message_id) {
-    if (std::ranges::count(server_message_ids_, *message.server_message_id) > 0) return;
-    if (server_message_ids_.size() == kMaxServerMessageIdCount)
-      server_message_ids_.erase(server_message_ids_.begin());
-    server_message_ids_.push_back(*message.server_message_id);
+    if (server_message_ids_.Contains(*message.server_message_id)) return;
+    server_message_ids_.AddId(*message.server_message_id);
   }
   on_message_(message);
 }

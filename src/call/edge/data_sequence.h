@@ -4,6 +4,7 @@
 
 #include "call/edge/edge_context.h"
 #include "call/protocol/data_message.h"
+#include "call/protocol/recent_message_ids.h"
 
 namespace ronde {
 
@@ -29,7 +30,7 @@ class DataSequence {
   NodeIdentity sender_;
   // Not empty while `sender_` is being flushed.
   std::deque<std::pair<NodeIdentity, DataMessage>> waiting_messages_;
-  std::vector<uint64_t> server_message_ids_;  // The newest last.
+  RecentMessageIds server_message_ids_;
   CallbackGuard guard_;
 };
 

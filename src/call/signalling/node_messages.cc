@@ -165,7 +165,10 @@ std::string FormatData(const DataMessage& message) {
                       {"topic", message.topic},
                       {"payload", message.payload},
                       {"sequence", sequence}};
-  if (message.server_message_id) fields["from_server"] = true;
+  if (message.server_message_id) {
+    fields["from_server"] = true;
+    fields["message_id"] = std::to_string(*message.server_message_id);
+  }
   return FormatMessage("data", std::move(fields));
 }
 

@@ -7,7 +7,6 @@
 #include "base/auth/base64.h"
 #include "pipeline/audio/audio_codec.h"
 #include "server/node/node_incarnation.h"
-#include "testing/known_issue.h"
 #include "tests/integration/calls/host_controls_test_support.h"
 #include "tests/integration/cells/cell_test_support.h"
 
@@ -687,7 +686,7 @@ TEST_F(ServerDataTest, DeliversARepetitionOnceAcrossAFailover) {
   EXPECT_THAT(alice.data_payloads, ElementsAre("once", "twice", "twice"));
 }
 
-TEST_F(ServerDataTest, KnownIssueDeliversARepetitionOnceAcrossAResume) {
+TEST_F(ServerDataTest, DeliversARepetitionOnceAcrossAResume) {
   const int controller = StartCall();
   ScriptedParticipant& alice = Join("alice", (controller + 1) % 5);
   const std::string body = R"({"payload": "once", "idempotency_key": "1"})";
@@ -698,7 +697,26 @@ TEST_F(ServerDataTest, KnownIssueDeliversARepetitionOnceAcrossAResume) {
   world_.RunFor(1s);
   RequestJson("POST", "/v1/calls/call/data", body);
   world_.RunFor(1s);
-  ExpectKnownIssue("DATA-1", alice.data_payloads.size() == 1);
+  EXPECT_THAT(alice.data_payloads, ElementsAre("once"));
+}
+
+// Neither the new controller nor the new edge knows the key, so only the client can drop the repetition.
+TEST_F(ServerDataTest, RepetitionAfterAFailoverHasTheSameMessageId) {
+  const int controller = StartCall();
+  ScriptedParticipant& alice = Join("alice", controller);
+  api_node_index_ = (controller + 1) % 5;
+  const auto send_message = [&](const std::string& key) {
+    RequestJson("POST", "/v1/calls/call/data",
+                fmt::format(R"({{"payload": "", "idempotency_key": "{}"}})", key));
+    world_.RunFor(1s);
+    return alice.FindLastMessage("data").at("message_id");
+  };
+  const json::value first_id = send_message("1");
+  EXPECT_NE(send_message("2"), first_id);
+  cluster_.KillNode(controller);
+  alice.Connect((controller + 2) % 5);
+  world_.RunFor(10s);
+  EXPECT_EQ(send_message("1"), first_id);
 }
 
 TEST_F(ServerDataTest, RefusesBadInputAndExcess) {

@@ -11,6 +11,7 @@ import {
   PROTOCOL_VERSION,
   type ResumeInfo,
   type Slot,
+  type SourceKind,
   type View,
 } from "./protocol.js";
 import { takePreparedConnection } from "./prepared_connection.js";
@@ -32,6 +33,7 @@ import { TransportFallback } from "./transport_fallback.js";
 const FIRST_JOIN_TIMEOUT_MS = 10_000;
 // In units of the node's retry time. It spreads the joins that have waited through an outage.
 const MAX_JOIN_RETRY_SPREAD = 2;
+const MAX_SERVER_MESSAGE_IDS = 1000;
 const REDIRECT_TIMEOUT_MS = 2000;
 // Two rounds of the standbys. A client whose region is down then resumes in the nearest one that answers.
 const ATTEMPTS_PER_REGION_SELECTION = 4;
@@ -138,12 +140,16 @@ export class CallClient {
   /** A node reports the absence of mutes only to a resume. */
   private hasStaleMutes = false;
   private readonly lastNumbersBySequencer = new Map<string, number>();
+  /** Of the current call, the newest last. */
+  private serverMessageIds: string[] = [];
   /** Set from the first `joined` until the call has admitted the participant. */
   private admission: { resolve(): void; reject(error: Error): void } | undefined;
   private deferredMessages: [Session, NodeMessage][] | undefined;
   private hasLeft = false;
   private readonly standby: StandbyKeeper;
   private handover: Promise<void> | undefined;
+  /** The new connection of `handover`, until its commit. */
+  private handoverConnection: Connection | undefined;
   /** Set while a reconnect ends with the standby's next pong. */
   private isAwaitingStandby = false;
 
@@ -200,6 +206,7 @@ export class CallClient {
 
   /** Call after the track or the layers of `source` have changed. */
   updateSource({ kind, layers, track }: LocalSource): void {
+    if (!track) this.disableHandoverSource(kind);
     const session = this.session;
     const declared = session?.media.sources.find((source) => source.kind === kind);
     if (!session || !declared) return;
@@ -500,6 +507,7 @@ export class CallClient {
   private async runHandover(session: Session, connection: Connection): Promise<void> {
     const [signalling, media] = connection;
     const handover = new Handover(signalling, media);
+    this.handoverConnection = connection;
     try {
       await this.activateStandby(connection, session, 0, true);
       const isReady = await handover.waitUntilReady(session.media, () => this.isReconnecting || this.hasLeft);
@@ -509,12 +517,24 @@ export class CallClient {
       const { session: next } = this;
       if (next) for (const message of handover.heldMessages) this.handleMessage(next, message);
     } finally {
+      this.handoverConnection = undefined;
       if (this.session?.media !== media) {
         signalling.close();
         media.close();
         if (!this.hasLeft) this.standby.start(true);
       }
     }
+  }
+
+  /** The new node would publish the source at the commit, and take its packets for unrecorded speech. */
+  private disableHandoverSource(kind: SourceKind): void {
+    if (!this.handoverConnection) return;
+    const [signalling, media] = this.handoverConnection;
+    const declared = media.sources.find((source) => source.kind === kind);
+    if (!declared?.track) return;
+    declared.track = null;
+    signalling.send({ type: "source", kind, enabled: false });
+    media.replaceTrack(kind, null).catch((error: Error) => console.warn(error.message));
   }
 
   /** Defers messages to a later task, so that the caller of `join` has added its listeners. */
@@ -563,11 +583,18 @@ export class CallClient {
           if (number <= (this.lastNumbersBySequencer.get(sequencer) ?? 0)) return;
           this.lastNumbersBySequencer.set(sequencer, number);
         }
+        if (message.message_id !== undefined) {
+          // After a failover, no node may remember the request that the server repeats.
+          if (this.serverMessageIds.includes(message.message_id)) return;
+          if (this.serverMessageIds.push(message.message_id) > MAX_SERVER_MESSAGE_IDS)
+            this.serverMessageIds.shift();
+        }
         return this.listener.onMessage(message);
       case "muted":
         this.hasStaleMutes = false;
         return this.listener.onMessage(message);
       case "moved":
+        this.serverMessageIds = [];
         this.hasStaleMutes = true;
         // The standby belongs to the previous call. A new resume token follows at once.
         this.standby.start(false);

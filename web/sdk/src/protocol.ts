@@ -214,6 +214,7 @@ export type CallMessage =
       type: "data";
       sender: RosterEntry;
       from_server?: boolean;
+      message_id?: string;
       topic: string;
       payload: string;
       sequence?: { sequencer: string; number: number };
