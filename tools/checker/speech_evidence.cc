@@ -11,9 +11,6 @@ namespace {
 constexpr TimeDelta kMaxLocalTransitTime = 100ms;
 // An edge holds a late packet for up to 5.5 s.
 constexpr TimeDelta kMaxSaveDelay = 6s;
-// Known issue OPEN-11: the tracks start with the first frame, if that follows the first speech within this
-// time.
-constexpr TimeDelta kMaxUnplayedLead = 500ms;
 
 bool CanLoseMemory(const ClusterTimeline& cluster, NodeId node_id, RunTime start, RunTime end) {
   return cluster.CanLoseNodeState(node_id, start, end) || cluster.CanStopNode(node_id, start, end);
@@ -100,7 +97,6 @@ bool CanCauseSpeechGap(const ClusterTimeline& cluster, RunTime start, RunTime en
 
 void SavedSpeech::AddPart(const TrackHistory& part) {
   gaps_.insert(gaps_.end(), part.gaps.begin(), part.gaps.end());
-  start_times_.push_back(part.start);
 }
 
 void SavedSpeech::AddPacket(const RecordedSpeechRecord& packet, RunTime capture_time) {
@@ -118,9 +114,6 @@ std::string_view SavedSpeech::FindProblem(ParticipantId participant_id, const Se
       is_regional && next != offsets_.begin() && std::prev(next)->first.first == participant_id;
   const TimeDelta time = packet.capture_time +
                          (has_own_offset ? std::prev(next)->second : min_offset_.value_or(fallback_offset_));
-  if (std::ranges::any_of(start_times_,
-                          [&](TimeDelta start) { return start - kMaxUnplayedLead <= time && time < start; }))
-    return {};
   if (std::ranges::none_of(gaps_,
                            [&](const ListedGapRecord& gap) { return gap.start <= time && time < gap.end; }))
     return "was delivered, and is missing without a speech gap";

@@ -41,7 +41,6 @@ class SavedSpeech {
   // From the run's clock to the recording's timeline, by participant and packet number.
   std::map<std::pair<ParticipantId, uint32_t>, TimeDelta> offsets_;
   std::vector<ListedGapRecord> gaps_;
-  std::vector<TimeDelta> start_times_;
 };
 
 }  // namespace ronde::tools

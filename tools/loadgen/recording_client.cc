@@ -46,10 +46,16 @@ bool HasText(const json::value& object, std::string_view key, std::string_view t
 
 bool IsContinuedElsewhere(const json::value& summary) { return HasText(summary, "stop_reason", "cell_lost"); }
 
+// For how long a recording shows its first frame before that frame's time.
+TimeDelta GetLeadDuration(const json::value& segment) {
+  return std::max(0us, -GetMicroseconds(segment, "time_offset_us"));
+}
+
+// The record starts with the segment's first frame.
 ListedSegmentRecord ReadListedSegment(const json::value& segment, uint64_t part_index) {
   return {part_index << kPartIndexShift | GetInteger<uint64_t>(segment, "index"),
           Epoch{GetInteger<uint64_t>(segment, "epoch")},
-          GetMicroseconds(segment, "start_us"),
+          GetMicroseconds(segment, "start_us") + GetLeadDuration(segment),
           GetMicroseconds(segment, "end_us"),
           GetInteger<uint32_t>(segment, "frame_count"),
           GetString(segment, "checksum")};
@@ -276,8 +282,12 @@ void RecordingClient::AddFinalListing(const json::value& listing) {
                                             : TimeDelta::max();
   const bool starts_with_gap =
       first_gap_position < gaps.size() && gaps[first_gap_position].start < first_segment_start;
+  const TimeDelta lead_duration = first_segment_position_ < segments.size()
+                                      ? GetLeadDuration(GetArray(listing, "segments").front())
+                                      : 0us;
   part_start_ = std::chrono::floor<AudioPacketCount>(starts_with_gap ? gaps[first_gap_position].start
-                                                                     : first_segment_start);
+                                                                     : first_segment_start - lead_duration);
+  if (starts_with_gap) gaps[first_gap_position].end += lead_duration;
   if (part_index_ == 0 || speech_.tracks.empty()) speech_.start = part_start_;
   read_deadline_ = scheduler_.GetNow() + kRetryDuration;
   // A call that had no video yet starts with this part.

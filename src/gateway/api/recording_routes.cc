@@ -34,17 +34,18 @@ json::object ToJson(const RecordingPage& page) {
 json::object ToJson(const RecordingTimeline& timeline) {
   json::array segments;
   for (const TimelineSegment& segment : timeline.segments) {
-    segments.emplace_back(json::object{{"index", segment.index},
-                                       {"epoch", ToInteger(segment.epoch)},
-                                       {"start_us", ToMicroseconds(segment.start_time)},
-                                       {"end_us", ToMicroseconds(segment.end_time)},
-                                       {"time_offset_us", segment.time_offset.count()},
-                                       {"frame_count", segment.frame_count},
-                                       {"missing_frame_count", segment.CountMissingFrames()},
-                                       {"is_frame_rate_reduced", segment.IsFrameRateReduced()},
-                                       {"has_undecodable_source", segment.has_undecodable_source},
-                                       {"checksum", fmt::format("{:016x}", segment.checksum)},
-                                       {"replicas", ToIdArray(segment.replicas)}});
+    segments.emplace_back(
+        json::object{{"index", segment.index},
+                     {"epoch", ToInteger(segment.epoch)},
+                     {"start_us", ToMicroseconds(segment.GetListedStartTime())},
+                     {"end_us", ToMicroseconds(segment.end_time)},
+                     {"time_offset_us", (segment.time_offset - segment.lead_duration).count()},
+                     {"frame_count", segment.frame_count},
+                     {"missing_frame_count", segment.CountMissingFrames()},
+                     {"is_frame_rate_reduced", segment.IsFrameRateReduced()},
+                     {"has_undecodable_source", segment.has_undecodable_source},
+                     {"checksum", fmt::format("{:016x}", segment.checksum)},
+                     {"replicas", ToIdArray(segment.replicas)}});
   }
   json::array gaps;
   for (const TimelineGap& gap : timeline.gaps) {

@@ -210,6 +210,9 @@ struct RecordingRecord {
   std::optional<CompositeWriter> pending_writer;
   // How often a cancelled join has cleared `meeting_time` and `video_start_time`.
   uint32_t unbind_count = 0;
+  // Playback includes the speech before the first frame and after the last. A recording that started up to
+  // release 0.3.0 keeps its timeline, which its uploads and exports have.
+  bool plays_all_speech = false;
   Bytes unknown_fields;
 
   LedgerId GetLedgerId(const RecordingId& recording_id, uint32_t number) const {
@@ -257,7 +260,7 @@ struct RecordingRecord {
   RONDE_SERIALIZE(start_time, stop_time, deletion_time, ledgers, storage_nodes, video_start_time, stop_reason,
                   cluster_generation, pending_start_time, meeting_time, pending_stop, save_fault, trim_count,
                   lost_segment_count, has_failed_repair, upload, meeting_change_count, request_time,
-                  continued_id, pending_edges, unbind_count, pending_writer)
+                  continued_id, pending_edges, unbind_count, pending_writer, plays_all_speech)
 };
 
 // Returns the sorted IDs of `replicas`.

@@ -141,6 +141,7 @@ bool MergeRecord(const RecordingRecord& copy, RecordingRecord& record) {
   }
   for (const WallTime time : marker_times) record.MarkMissingEncoder(time, time);
   for (const NodeId node_id : copy.storage_nodes) has_changed |= record.storage_nodes.insert(node_id).second;
+  if (copy.plays_all_speech) has_changed |= !std::exchange(record.plays_all_speech, true);
   has_changed |= MergeStartTimes(copy, record);
   has_changed |= MergeUpload(copy, record);
   if (copy.deletion_time) record.MarkDeleted(*copy.deletion_time);

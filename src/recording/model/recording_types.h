@@ -76,11 +76,12 @@ struct UploadedCopy {
   uint64_t segment_count = 0;
   uint64_t lost_segment_count = 0;
   TimeDelta duration{};
-  TimeDelta lost_duration{};         // Of the gaps other than kNoVideo.
-  bool includes_late_audio = false;  // Only release 0.2.1 sets it, and nothing reads it.
+  TimeDelta lost_duration{};              // Of the gaps other than kNoVideo.
+  bool includes_late_audio = false;       // Only release 0.2.1 sets it, and nothing reads it.
+  std::optional<uint64_t> manifest_hash;  // ComputeHash. Absent up to release 0.3.0.
 
   RONDE_SERIALIZE(attempt, time, location, byte_count, sha256, segment_count, lost_segment_count, duration,
-                  lost_duration, includes_late_audio)
+                  lost_duration, includes_late_audio, manifest_hash)
 };
 
 struct RecordingSummary {
@@ -159,7 +160,10 @@ struct TimelineSegment {
   bool has_undecodable_source = false;
 
   bool has_separate_audio = false;  // See Ledger.
+  // The recording's first frame is shown for this long before `start_time`, while earlier speech plays.
+  TimeDelta lead_duration{};
 
+  CaptureTime GetListedStartTime() const { return start_time - lead_duration; }
   // The frames that the composite's frame rate calls for and that the segment lacks.
   uint32_t CountMissingFrames() const;
   bool IsFrameRateReduced() const;
@@ -198,6 +202,8 @@ struct RecordingTimeline {
   CaptureTime speech_end_time = CaptureTime::max();
   // True if any ledger is of release 0.3.0 or later.
   bool has_separate_audio = false;
+  // Playback shows the last frame for this long after the last segment's end, while later speech plays.
+  TimeDelta tail_duration{};
 
   size_t CountReadableSegments() const { return segments.size() + track_segment_indexes.size(); }
 };

@@ -12,8 +12,7 @@ namespace {
 constexpr TimeDelta kMinGapDuration = 1ms;
 // An ordinary start takes a connection setup and a placement, which is not a gap.
 constexpr TimeDelta kMaxStartDelay = 1500ms;
-// The most by which the time of a request may precede the first frame, or the end of the speech, without a
-// gap.
+// The most by which speech may precede the first frame, or follow the stop, without a gap.
 constexpr TimeDelta kMaxRequestDelay = 500ms;
 
 class TimelineBuilder {
@@ -182,6 +181,25 @@ void MarkMissingStart(const RecordingRecord& record, RecordingTimeline& timeline
       {video_start_time, first_time, record.video_start_time ? GapReason::kNoEncoder : GapReason::kNoVideo});
 }
 
+// It does not depend on the track ledgers, which can be committed after a live playlist lists the segment.
+void AddLead(const RecordingRecord& record, RecordingTimeline& timeline) {
+  if (timeline.segments.empty() || timeline.segments.front().start_time != GetStartTime(timeline)) return;
+  TimelineSegment& segment = timeline.segments.front();
+  segment.lead_duration =
+      std::clamp(segment.start_time - ToCaptureTime(record.start_time), 0us, kMaxRequestDelay);
+}
+
+// Speech that has arrived by the stop can end after the video.
+void AddTail(CaptureTime stop_time, CaptureTime speech_end_time, RecordingTimeline& timeline) {
+  const CaptureTime video_end_time =
+      timeline.segments.empty() ? CaptureTime::min() : timeline.segments.back().end_time;
+  if (!timeline.gaps.empty() && timeline.gaps.back().end_time > video_end_time) {
+    timeline.gaps.back().end_time = std::max(timeline.gaps.back().end_time, speech_end_time);
+  } else if (video_end_time >= stop_time - kMaxRecordedFrameInterval) {
+    timeline.tail_duration = std::max(0us, speech_end_time - video_end_time);
+  }
+}
+
 // Playback starts with the first entry, so speech that is earlier needs a gap.
 void MarkEarlySpeech(const RecordingRecord& record, RecordingTimeline& timeline) {
   const CaptureTime first_time = GetStartTime(timeline);
@@ -191,8 +209,16 @@ void MarkEarlySpeech(const RecordingRecord& record, RecordingTimeline& timeline)
     if (ledger.IsTrack() && ledger.writer_sequence != 0)
       speech_time = std::min(speech_time, ToCaptureTime(ledger.open_time));
   }
-  if (first_time != CaptureTime::max() && first_time - speech_time > kMaxRequestDelay)
-    timeline.gaps.insert(timeline.gaps.begin(), {speech_time, first_time, GapReason::kNoVideo});
+  if (first_time == CaptureTime::max()) return;
+  if (first_time - speech_time <= kMaxRequestDelay) {
+    speech_time = std::max(speech_time, ToCaptureTime(record.start_time));
+    if (!record.plays_all_speech || speech_time >= first_time) return;
+    if (!timeline.gaps.empty() && timeline.gaps.front().start_time == first_time) {
+      timeline.gaps.front().start_time = speech_time;
+      return;
+    }
+  }
+  timeline.gaps.insert(timeline.gaps.begin(), {speech_time, first_time, GapReason::kNoVideo});
 }
 
 bool HasFaultGap(const RecordingRecord& record) {
@@ -231,8 +257,9 @@ void UpdateHealth(RecordingTimeline& timeline) {
 }  // namespace
 
 CaptureTime GetStartTime(const RecordingTimeline& timeline) {
-  return std::min(timeline.segments.empty() ? CaptureTime::max() : timeline.segments.front().start_time,
-                  timeline.gaps.empty() ? CaptureTime::max() : timeline.gaps.front().start_time);
+  return std::min(
+      timeline.segments.empty() ? CaptureTime::max() : timeline.segments.front().GetListedStartTime(),
+      timeline.gaps.empty() ? CaptureTime::max() : timeline.gaps.front().start_time);
 }
 
 RecordingHealth ComputeCopyHealth(const RecordingRecord& record, std::span<const NodeRecord> live_nodes) {
@@ -284,17 +311,18 @@ RecordingTimeline CreateTimeline(RecordingSummary summary, const RecordingRecord
     builder.BeginGap(GapReason::kCellLost, ToCaptureTime(record.start_time));
   // A speaker's backlog can end after the stop.
   const CaptureTime stop_time = ToCaptureTime(record.stop_time.value_or(now));
-  CaptureTime end_time = stop_time;
+  CaptureTime speech_end_time;
   for (uint32_t number = 0; number < record.ledgers.size(); ++number) {
     const Ledger& ledger = record.ledgers[number];
     timeline.has_separate_audio |= ledger.has_separate_audio || ledger.IsTrack();
     if (ledger.IsTrack()) {
-      const CaptureTime speech_end_time = AddTrackLedger(record, number, listings.at(number), now, timeline);
-      if (speech_end_time > stop_time + kMaxRequestDelay) end_time = std::max(end_time, speech_end_time);
+      speech_end_time =
+          std::max(speech_end_time, AddTrackLedger(record, number, listings.at(number), now, timeline));
     } else {
       builder.AppendLedger(ledger, listings.at(number));
     }
   }
+  const CaptureTime end_time = speech_end_time > stop_time + kMaxRequestDelay ? speech_end_time : stop_time;
   std::ranges::stable_sort(timeline.speech_gaps, {}, &SpeechGap::start_time);
   if (record.GetState() == RecordingState::kStopped)
     builder.MarkMissingEnd(ToCaptureTime(record.start_time), end_time);
@@ -305,6 +333,8 @@ RecordingTimeline CreateTimeline(RecordingSummary summary, const RecordingRecord
   }
   builder.EndPendingGap(end_time);
   MarkMissingStart(record, timeline);
+  if (record.plays_all_speech) AddLead(record, timeline);
+  if (record.plays_all_speech && record.stop_time) AddTail(stop_time, speech_end_time, timeline);
   MarkEarlySpeech(record, timeline);
   UpdateHealth(timeline);
   return timeline;

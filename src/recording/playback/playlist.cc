@@ -180,10 +180,11 @@ Playlist CreatePlaylist(const RecordingTimeline& timeline, PlaylistKind kind) {
       start_time += ceil<AudioPacketCount>(segment.time_offset) - segment.time_offset;
     start_time += ceil<AudioPacketCount>(std::max(0us, GetEndTime(playlist) - start_time));
     const bool follows_gap =
-        segment.start_time != (previous != nullptr ? previous->end_time : GetStartTime(timeline));
+        segment.GetListedStartTime() != (previous != nullptr ? previous->end_time : GetStartTime(timeline));
     size_t begin_index = playlist.entries.size();
     if (follows_gap) {
-      const TimeDelta duration = AppendGap(playlist, start_time, remaining_gap_duration);
+      const TimeDelta duration =
+          AppendGap(playlist, start_time - segment.lead_duration, remaining_gap_duration);
       if (segment.has_separate_audio)
         AddSpeechRanges(timeline, origin + omitted_duration, begin_index, playlist);
       begin_index = playlist.entries.size();
@@ -191,7 +192,14 @@ Playlist CreatePlaylist(const RecordingTimeline& timeline, PlaylistKind kind) {
       omitted_duration += duration;
     }
     if (segment.has_earlier_audio) AddLateAudioSource(playlist, {segment.index, start_time});
-    AppendEntry(playlist, {segment.index, start_time, segment.end_time - segment.start_time},
+    const TimeDelta tail_duration = &segment == &timeline.segments.back() ? timeline.tail_duration : 0us;
+    // The tail can grow until the recording has stopped.
+    if (tail_duration > 0us && !playlist.has_ended) break;
+    AppendEntry(playlist,
+                {.segment_index = segment.index,
+                 .start_time = start_time,
+                 .duration = segment.end_time - segment.start_time + tail_duration,
+                 .lead_duration = segment.lead_duration},
                 segment.frame_count,
                 !follows_gap && previous != nullptr && previous->index + 1 == segment.index);
     if (segment.has_separate_audio)
@@ -218,7 +226,8 @@ std::string FormatPlaylist(const Playlist& playlist) {
   for (auto begin = playlist.entries.begin(); begin != playlist.entries.end();) {
     const auto end = std::ranges::find(begin + 1, playlist.entries.end(), false, &PlaylistEntry::is_joined);
     const std::span parts(std::exchange(begin, end), end);
-    const TimeDelta duration = parts.back().start_time + parts.back().duration - parts.front().start_time;
+    const TimeDelta duration = parts.back().start_time + parts.back().duration - parts.front().start_time +
+                               parts.front().lead_duration;
     max_duration = std::max(max_duration, duration);
     files += fmt::format("#EXTINF:{:.6f},\n{}\n", ToSeconds(duration), FormatUri(parts));
   }

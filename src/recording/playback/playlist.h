@@ -53,6 +53,8 @@ struct PlaylistEntry {
   bool is_joined = false;
   // Absent if a release before 0.3.0 recorded the entry, whose audio is then in the segments.
   std::optional<SpeechRange> speech;
+  // It plays from this long before `start_time`: `video_ticks` and `speech` include that time.
+  TimeDelta lead_duration{};
 };
 
 struct Playlist {

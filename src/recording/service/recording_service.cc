@@ -53,6 +53,7 @@ struct RecordingService::Components {
                       if (observer.on_writer_status) observer.on_writer_status(status);
                     }),
         reader(context, environment.object_store),
+        bucket_url_handler(ServeBucketUrl(environment.messenger, environment.object_store)),
         tasks(environment.scheduler) {
     if (environment.object_store != nullptr) {
       uploads.emplace(
@@ -103,6 +104,7 @@ struct RecordingService::Components {
   RecordingReader reader;
   SpeechReader speech_reader{context, reader};
   UnreadableRecordings unreadable_recordings{context};
+  Registration bucket_url_handler;
   std::optional<UploadScheduler> uploads;
   size_t unevacuated_count = 0;
   TaskSet tasks;

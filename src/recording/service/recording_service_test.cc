@@ -40,7 +40,7 @@ TEST_F(RecordingServiceTest, WritesNoMetadataPerSegment) {
   cluster.StopRecording(0, id);
   EXPECT_EQ(
       world.GetMetadataService().ReadRange({.key = "recordings/", .is_prefix = true}).at(0).value.size(),
-      107);
+      110);
 }
 
 TEST_F(RecordingServiceTest, WaitForStopDoesNotStopActiveRecording) {

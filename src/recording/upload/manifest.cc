@@ -5,6 +5,8 @@
 #include <boost/json/serialize.hpp>
 #include <boost/json/value.hpp>
 
+#include "base/hash.h"
+
 namespace ronde {
 
 std::string FormatManifest(const RecordingTimeline& timeline, const Playlist& playlist,
@@ -16,7 +18,7 @@ std::string FormatManifest(const RecordingTimeline& timeline, const Playlist& pl
   for (const TimelineSegment& segment : timeline.segments) {
     const ObjectIndex::Entry& entry = index.entries.at(segment.index);
     segments.emplace_back(json::object{{"index", segment.index},
-                                       {"start_us", to_microseconds(segment.start_time)},
+                                       {"start_us", to_microseconds(segment.GetListedStartTime())},
                                        {"end_us", to_microseconds(segment.end_time)},
                                        {"frame_count", segment.frame_count},
                                        {"missing_frame_count", segment.CountMissingFrames()},
@@ -57,6 +59,7 @@ std::string FormatManifest(const RecordingTimeline& timeline, const Playlist& pl
 }
 
 bool IsManifestOfCopy(std::string_view manifest, const UploadedCopy& copy) {
+  if (copy.manifest_hash) return ComputeHash(AsBytes(manifest)) == *copy.manifest_hash;
   // A file system can replace unsynced blocks by zeros.
   return manifest.find(copy.sha256) != std::string_view::npos && manifest.ends_with("}\n") &&
          manifest.find('\0') == std::string_view::npos;

@@ -130,5 +130,38 @@ TEST(BucketChangeTest, ReplicaNodesWithDifferentBucketsUploadOnce) {
   EXPECT_EQ(cluster.GetCounter("recording_uploads"), 1);
 }
 
+TEST(BucketChangeTest, KeepsReplicasUntilAllNodesHaveTheNewBucket) {
+  constexpr size_t kNodeCount = 4;
+  simulation::SimulatedBucket previous_bucket;
+  simulation::SimulatedBucket new_bucket;
+  new_bucket.url += "-new";
+  previous_bucket.other_buckets[new_bucket.url] = &new_bucket;
+  new_bucket.other_buckets[previous_bucket.url] = &previous_bucket;
+  RecordingCluster cluster{
+      kNodeCount, 1, {}, UploadConfig{.key_prefix = "prefix/", .should_drop_replicas = true}};
+  const auto set_bucket = [&](size_t index, simulation::SimulatedBucket& bucket) {
+    simulation::SimulatedObjectStore* store = &cluster.GetObjectStore(index);
+    std::destroy_at(store);
+    std::construct_at(store, cluster.GetNode(index).host, bucket);
+  };
+  for (size_t index = 0; index < kNodeCount; ++index) set_bucket(index, previous_bucket);
+  const RecordingId id = cluster.StartRecording(0, "call");
+  cluster.StartEncoder(1, id);
+  cluster.GetWorld().RunFor(5s);
+  cluster.StopRecording(0, id);
+  cluster.StopEncoders(1);
+  cluster.GetWorld().RunFor(5s);
+  ASSERT_THAT(previous_bucket.objects, SizeIs(3));
+  set_bucket(0, new_bucket);
+  cluster.GetWorld().RunFor(200s);
+  cluster.ExpectThreeCopies(0, id);
+
+  for (size_t index = 1; index < kNodeCount; ++index) set_bucket(index, new_bucket);
+  previous_bucket.objects.clear();
+  cluster.GetWorld().RunFor(200s);
+  EXPECT_THAT(new_bucket.objects, SizeIs(3));
+  EXPECT_EQ(cluster.VerifyRecording(0, id).corrupt_copy_count, 0);
+}
+
 }  // namespace
 }  // namespace ronde

@@ -102,9 +102,10 @@ class UploadAttempt {
       if (status) status = co_await VerifyPart(range);
     }
     if (!status) co_return status.GetError();
-    const UploadedCopy copy = DescribeCopy(*timeline, playlist);
+    UploadedCopy copy = DescribeCopy(*timeline, playlist);
     const Bytes index = file_->index.Encode();
     const std::string manifest = FormatManifest(*timeline, playlist, copy, file_->index, file_->digests);
+    copy.manifest_hash = ComputeHash(AsBytes(manifest));
     status = co_await PutObject(keys_.index, "application/octet-stream", index);
     if (status) status = co_await PutObject(keys_.manifest, "application/json", AsBytes(manifest));
     if (!status) co_return status.GetError();
@@ -295,7 +296,7 @@ Task<Status> VerifyManifest(UploadContext& context, StoredRecording recording) {
   if (!manifest && manifest.GetError().code != ErrorCode::kNotFound) co_return manifest.GetError();
   if (manifest && IsManifestOfCopy(AsText(*manifest), *upload.copy)) co_return kOk;
   co_return Error{ErrorCode::kDataCorrupted,
-                  fmt::format("{} is missing or incomplete", context.store.GetLocation(keys.manifest))};
+                  fmt::format("{} is missing or damaged", context.store.GetLocation(keys.manifest))};
 }
 
 }  // namespace

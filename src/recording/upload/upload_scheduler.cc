@@ -23,6 +23,7 @@ constexpr TimeDelta kMaxYieldDuration = kTakeoverDelay + 5s;
 constexpr BackoffPolicy kNodeRetryPolicy = {.initial_delay = 500ms, .max_delay = 15s};
 // Lets the other recordings pass one that always fails.
 constexpr BackoffPolicy kJobRetryPolicy = {.initial_delay = 1s, .max_delay = 5min};
+constexpr TimeDelta kBucketPollInterval = 30s;
 
 bool CanUpload(const RecordingRecord& record) {
   return !record.deletion_time && record.GetState() == RecordingState::kStopped &&
@@ -218,11 +219,11 @@ Task<Result<UploadScheduler::Outcome>> UploadScheduler::RunJob(RecordingId recor
   Result<StoredRecording> stored = co_await recording_context_.catalog.ReadRecording(recording_id);
   if (!stored && stored.GetError().code == ErrorCode::kNotFound) co_return Outcome::kDone;
   if (!stored) co_return stored.GetError();
-  // The copy's uploader gets time to drop the replicas. Otherwise replica nodes with different buckets would
-  // restart each other's `drop_delay` without end.
-  if (NeedsRelocation(stored->record) && stored->record.upload->is_announced &&
-      !HasDelayElapsed(*stored, 2 * context_.config.drop_delay))
-    co_return Outcome::kDropDelayed;
+  // Replica nodes with different buckets would relocate the copy back and forth.
+  if (NeedsRelocation(stored->record) && stored->record.upload->is_announced) {
+    const bool is_delayed = co_await DelayUnlessBucketsAgree(recording_id);
+    if (is_delayed) co_return Outcome::kDropDelayed;
+  }
   const Result<bool> should_upload = co_await ShouldUpload(*stored);
   if (!should_upload) co_return should_upload.GetError();
   if (!*should_upload) {
@@ -236,6 +237,12 @@ Task<Result<UploadScheduler::Outcome>> UploadScheduler::RunJob(RecordingId recor
   if (!stored && stored.GetError().code == ErrorCode::kConflict) co_return Outcome::kClaimedElsewhere;
   if (!stored) co_return stored.GetError();
   co_return co_await FinishUpload(*stored);
+}
+
+Task<bool> UploadScheduler::DelayUnlessBucketsAgree(RecordingId recording_id) {
+  const Status status = co_await bucket_agreement_.CheckBuckets();
+  if (!status) jobs_.at(recording_id).drop_time = recording_context_.scheduler.GetNow() + kBucketPollInterval;
+  co_return !status;
 }
 
 Task<Result<bool>> UploadScheduler::ShouldUpload(StoredRecording recording) {
@@ -367,9 +374,12 @@ Task<Result<UploadScheduler::Outcome>> UploadScheduler::FinishUpload(StoredRecor
                  copy.location, copy.byte_count);
   }
   const bool can_drop = CanDropReplicas(recording.record);
-  const bool should_drop = can_drop && HasDelayElapsed(recording, context_.config.drop_delay);
+  bool should_drop = can_drop && HasDelayElapsed(recording, context_.config.drop_delay);
+  if (should_drop) should_drop = !co_await DelayUnlessBucketsAgree(recording.id);
   Status verification = kOk;
   if (should_drop) verification = co_await VerifyObjects(context_, recording);
+  // A node can have restarted with another bucket during that read.
+  if (should_drop && verification) should_drop = !co_await DelayUnlessBucketsAgree(recording.id);
   if (!verification && recording.record.upload->is_announced) co_return verification.GetError();
   const RecordingCatalog::Mutation finish = [&](RecordingRecord& record) -> Result<Change> {
     if (!NeedsFinish(record) || record.upload->copy->attempt != copy.attempt) return Change::kNone;

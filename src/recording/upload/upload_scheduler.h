@@ -3,7 +3,7 @@
 #include <map>
 #include <set>
 
-#include "recording/upload/upload_context.h"
+#include "recording/upload/bucket_agreement.h"
 
 namespace ronde {
 
@@ -44,7 +44,7 @@ class UploadScheduler {
     Timestamp min_retry_time = Timestamp::min();
     bool is_running = false;
     bool has_new_work = false;  // As of the last record that arrived while it ran.
-    // When this node may drop the replicas for the copy of `observed_attempt`, or relocate that copy.
+    // When this node may drop the replicas for the copy of `observed_attempt`, or checks the buckets again.
     Timestamp drop_time = Timestamp::min();
     uint32_t observed_attempt = 0;
   };
@@ -71,6 +71,8 @@ class UploadScheduler {
   void FinishJob(const RecordingId& recording_id, const Result<Outcome>& outcome);
 
   Task<Result<Outcome>> RunJob(RecordingId recording_id);
+  // Moves the running job's `drop_time`, and returns true, unless all live nodes have this node's bucket.
+  Task<bool> DelayUnlessBucketsAgree(RecordingId recording_id);
   Task<Result<bool>> ShouldUpload(StoredRecording recording);
   Task<Result<uint32_t>> FindUnusedAttempt(StoredRecording recording, UploadState upload);
   // Keeps those that a restore has hidden and that have more segments than the record's copy.
@@ -83,6 +85,7 @@ class UploadScheduler {
   UploadContext context_;
   RecordingContext& recording_context_;
   const Announcer announce_;
+  BucketAgreement bucket_agreement_{context_};
   std::map<RecordingId, Job> jobs_;
   std::set<std::pair<Timestamp, RecordingId>> waiting_jobs_;
   std::set<Priority> due_jobs_;

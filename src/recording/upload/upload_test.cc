@@ -394,6 +394,13 @@ TEST_F(DelayedDropTest, RepeatsUploadWhenStoreTruncatesManifest) {
   ExpectOnlyUploadedCopy();
 }
 
+TEST_F(DelayedDropTest, RepeatsUploadWhenStoreChangesOneByteOfManifest) {
+  bucket.objects.at("prefix/" + id + "/1/manifest.json").at(2) ^= 1;
+  world.RunFor(200s);
+  EXPECT_EQ(cluster.GetCounter("recording_uploads"), 2);
+  ExpectOnlyUploadedCopy();
+}
+
 TEST_F(DelayedDropTest, RepeatedUploadHasItsOwnDelay) {
   bucket.objects.clear();
   ASSERT_TRUE(world.RunUntil([&] { return cluster.GetCounter("recording_uploads") == 2; }, 200s));

@@ -137,7 +137,9 @@ TEST_F(ClockStepTest, VideoAndSpeechFollowASlewWithoutLoss) {
   const boost::json::array& segments = recording.at("segments").as_array();
   EXPECT_LT(std::chrono::abs(TimeDelta(segments.back().at("end_us").as_int64()) - stop_time), 100ms);
   for (const boost::json::value& segment : segments) {
-    const TimeDelta duration(segment.at("end_us").as_int64() - segment.at("start_us").as_int64());
+    const int64_t first_frame_us =
+        segment.at("start_us").as_int64() - segment.at("time_offset_us").as_int64();
+    const TimeDelta duration(segment.at("end_us").as_int64() - first_frame_us);
     EXPECT_NEAR(segment.at("frame_count").as_int64(), ToSeconds(duration) * 30, 0.2);
   }
   const std::string recording_id(summary.at("recording_id").as_string());

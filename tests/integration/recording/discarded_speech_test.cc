@@ -42,10 +42,6 @@ class DiscardedSpeechTest : public ApiTest {
     world_.RunFor(3s);
     const json::value recording = RequestJson("GET", path_);
     const json::array& gaps = recording.at("speech_gaps").as_array();
-    // Playback omits up to 0.5 s of speech before the first frame.
-    const WallTime first_frame_time(
-        TimeDelta(recording.at_pointer("/segments/0/start_us").to_number<int64_t>()));
-    const WallTime min_time = first_frame_time <= start_time_ + 500ms ? first_frame_time : start_time_;
     const std::string track = ReadTrack();
     std::vector<int64_t> lost_times_ms;
     for (size_t index = 0; index < send_times_.size(); ++index) {
@@ -57,7 +53,7 @@ class DiscardedSpeechTest : public ApiTest {
         return TimeDelta(gap.at("start_us").to_number<int64_t>()) - 100ms <= time.time_since_epoch() &&
                time.time_since_epoch() < TimeDelta(gap.at("end_us").to_number<int64_t>());
       });
-      if (time > min_time && !is_saved && !is_marked) lost_times_ms.push_back((time - start_time_) / 1ms);
+      if (time > start_time_ && !is_saved && !is_marked) lost_times_ms.push_back((time - start_time_) / 1ms);
     }
     EXPECT_GT(send_times_.size(), 200);
     EXPECT_THAT(lost_times_ms, IsEmpty()) << gaps;
@@ -90,13 +86,13 @@ class DiscardedSpeechTest : public ApiTest {
 TEST_F(DiscardedSpeechTest, PlaysTheSpeechBetweenTheStartAndTheFirstFrame) {
   StartSpeaker(0);
   StartRecording();
-  const WallTime answer_time = client_host_.GetWallTime();
   world_.RunFor(3s);
-  StopAndExpectCoverage();
+  EXPECT_THAT(StopAndExpectCoverage(), IsEmpty());
   const json::value recording = RequestJson("GET", path_);
-  const TimeDelta start_time(recording.at_pointer("/segments/0/start_us").to_number<int64_t>());
-  ExpectKnownIssue("OPEN-11",
-                   WallTime(start_time) <= answer_time || !recording.at("gaps").as_array().empty());
+  EXPECT_EQ(recording.at_pointer("/segments/0/start_us"), recording.at("started_at_us"));
+  EXPECT_LT(recording.at_pointer("/segments/0/time_offset_us").as_int64(), 0);
+  EXPECT_EQ(recording.at_pointer("/segments/0/is_frame_rate_reduced"), false);
+  EXPECT_EQ(recording.at("gaps"), json::array());
 }
 
 TEST_F(DiscardedSpeechTest, KeepsTheSpeechThatOvertakesTheSwitchToAStandby) {
