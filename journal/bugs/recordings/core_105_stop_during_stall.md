@@ -1,10 +1,15 @@
-# CORE-105: a stop during an uplink stall loses speech without a marker (open)
+# CORE-105: a stop during an uplink stall lost speech without a marker (partly fixed)
 
-Found by a model tester. A recording was stopped 3 s into a stall of 4 s. The speech of those 3 s reached the node after the stop, and has no gap.
+Found by a model tester. A recording was stopped 3 s into a stall of 4 s. The speech of those 3 s reached the node after the stop, and had no gap.
 
-**Cause.** The ledger closes at the stop, and nothing waits for a speaker whose packets have ceased.
+**Cause.** The ledger closes at the stop, and nothing looked at the packets that followed.
 
-**Not fixed.** A marker for each speaker that ceased within a word would need the session's mutes and leaves in the assembler, also through remote edges. It would
-still be false for a sender that stops without signalling, as a telephone with silence suppression does. Waiting would delay such stops by up to 5 s. Neither was built.
+**Fix.** For 5 s after a stop, the edge computes when each speech packet was spoken. One from over 0.3 s before the stop commits a `not_saved` speech gap.
 
-**Expected failure.** `DiscardedSpeechTest.MarksTheSpeechOfAnUplinkThatStallsAtTheStop`
+**Rejected.** A marker for each speaker that ceased within a word is false for a sender that stops without signalling. Waiting for such a speaker delays those stops by up to 5 s.
+
+**Open.** The marker follows the packets. So the stop's answer, `recording.stopped` and an upload that has begun lack it. A speaker whose packets never arrive gets none.
+
+**Tests.** `StalledUplinkTest.MarksTheSpeechThatArrivesAfterTheStop`, and the expected failure `KnownIssueTheAnswerToTheStopReportsTheStall`.
+
+**Cost.** One test of a flag per audio packet, and one commit per stall at a stop.

@@ -32,3 +32,8 @@ Playback also holds the last frame until the saved speech ends. The checker's ex
 **Tests.** `SpeechMarginTest`, and `DiscardedSpeechTest.PlaysTheSpeechBetweenTheStartAndTheFirstFrame`. `--random-faults --seed 7107` passes now.
 
 **Cost.** The record has a new flag, so that earlier recordings keep their timelines. A recording that has waited for its meeting starts with 0.5 s of a still picture.
+
+## OPEN-12 stays open
+
+`SegmentAssemblerTest.KnownIssueMarksThePositionOfAShortHole` reproduces it. Two fixes were examined, and neither was built. A gap can lie only between segments, so each skipped picture would cost an overloaded
+encoder a keyframe. A list of holes per segment does not fit the 64-byte index entry, from which timelines are listed. The exported file's timestamps do show each hole.

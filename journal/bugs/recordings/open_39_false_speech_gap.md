@@ -11,3 +11,5 @@ The only way to tell them apart is to commit each unmute and resume before its s
 **What was tried.** A reason `unconfirmed` that leaves `health` at `ok` was designed and rejected: it reports the run with lost speech as complete.
 
 **What limits it.** An edge without a permitted microphone, a drained edge, and an edge whose speakers have left get no gap (`SpeechCoverageTest.*LeavesNoGap`). The gap starts at the edge's last report.
+
+**Expected failure.** `SpeechCoverageTest.KnownIssueACrashOfAnEdgeWithOnlyMutedMicrophonesLeavesNoGap`

@@ -12,4 +12,7 @@ Found by a model tester. TCP retransmitted `commit` after the client had closed 
 
 **What remains.** Up to 100 ms stay unmarked, and so does speech while three others speak. The audio feed gets no gap. A mute during a handover can give a false gap if the call's state does not list the speaker.
 
+**SPEECH-1b stays open.** The two connections carry separately encoded streams, so no node can tell a packet that the previous one has delivered from one that it has not. Saving the last 100 ms would repeat speech in ordinary
+handovers, and record an earlier SDK's muted speech. Marking them would make ordinary drains `incomplete`. `SecondConnectionSpeechTest.KnownIssueKeepsTheFewPacketsThatOvertakeTheCommit` is expected to fail.
+
 **Second case.** The stricter speech check then failed `rolling_restart.toml` on real processes: one packet was missing at about a quarter of the handovers. The synthetic client sends on one connection at a time, and its first packet overtook the `commit`. The simulator had kept the two in order. A connection that has had at most five packets now saves them at the commit. `SecondConnectionSpeechTest.KeepsTheFirstPacketsOfAClientThatSendsOnOneConnectionAtATime` shows it.

@@ -44,6 +44,9 @@ class CallCoordinator {
   void HandleQuality(ParticipantId participant_id, const QualitySample& sample) {
     presence_.HandleQuality(participant_id, sample);
   }
+  void HandleRefusedJoin(const std::string& identity, TimeDelta retry_after) {
+    presence_.HandleRefusedJoin(identity, {}, retry_after);
+  }
   // Another node has a session or settings with this number. The call is read again if the record lacks it.
   void CheckSequence(uint64_t sequence);
   // Until the record is read, the recording of an earlier controller's state goes on.

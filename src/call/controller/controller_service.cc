@@ -5,6 +5,7 @@
 #include "call/controller/call_sequence.h"
 #include "call/protocol/cell_placement.h"
 #include "call/protocol/controller_link.h"
+#include "call/protocol/refused_join_notice.h"
 #include "call/state/apply_command.h"
 #include "cluster/cells/call_directory.h"
 #include "pipeline/encoding/preemption_message.h"
@@ -362,6 +363,13 @@ void ControllerService::RegisterCommandHandlers() {
       [this](const MessageSender&, const SecureCallRequest& request, const auto& responder) {
         const Result<CallCoordinator*> coordinator = GetCoordinator(request.call_id);
         coordinator ? (*coordinator)->SecureCall(responder) : responder(coordinator.GetError());
+      }));
+  // A call without a coordinator has no meeting to continue.
+  registrations_.push_back(messenger.RegisterHandler<RefusedJoinNotice>(
+      [this](const MessageSender&, const RefusedJoinNotice& notice) {
+        const auto entry = coordinators_.find(notice.call_id);
+        if (entry != coordinators_.end())
+          entry->second.HandleRefusedJoin(notice.identity, notice.retry_after);
       }));
   registrations_.push_back(messenger.RegisterHandler<WakeCallMessage>(
       [this](const MessageSender&, const WakeCallMessage& message) {

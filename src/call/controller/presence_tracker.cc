@@ -152,7 +152,7 @@ void PresenceTracker::RunMaintenance(const CallRecord& record) {
   std::erase_if(qualities_, [&](const auto& entry) { return record.FindSession(entry.first) == nullptr; });
   std::erase_if(resumed_timeouts_,
                 [&](const auto& entry) { return !HasTimeout(record, entry.first, entry.second); });
-  refused_joins_.RemoveExpiredSeries(context_.scheduler.GetWallTime());
+  refused_joins_.RunMaintenance(context_.scheduler.GetWallTime());
   timed_out_ids_.clear();
   for (const auto& [participant_id, entry] : entries_) {
     if (HasTimedOut(entry) &&

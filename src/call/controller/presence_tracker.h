@@ -33,8 +33,8 @@ class PresenceTracker {
   // Returns the leave, unless it is a loss, or of a room that has a later connection.
   // `record` is null until it is read.
   std::optional<LeaveCall> HandleDeparture(const CallRecord* record, const Departure& departure);
-  void HandleRefusedJoin(const std::string& identity, TimeDelta age = {}) {
-    refused_joins_.AddAttempt(identity, context_.scheduler.GetWallTime() - age);
+  void HandleRefusedJoin(const std::string& identity, TimeDelta age, TimeDelta retry_after = {}) {
+    refused_joins_.AddAttempt(identity, context_.scheduler.GetWallTime() - age, retry_after);
   }
   void HandleQuality(ParticipantId participant_id, const QualitySample& sample);
   // Returns the quality of the session's latest connection. It is unknown if that has ended, or may have,

@@ -7,6 +7,8 @@ namespace ronde {
 namespace {
 
 constexpr size_t kMaxSeriesCount = 10'000;
+// Each extension can cost a commit.
+constexpr TimeDelta kExtensionInterval = 2s;
 
 std::string GetCallerKey(const std::string& identity) {
   const std::optional<uint32_t> caller_hash = ReadCallerHash(identity);
@@ -19,16 +21,17 @@ bool IsAdjacent(const RefusedJoins::Series& series, WallTime time) {
 
 }  // namespace
 
-void RefusedJoins::AddAttempt(const std::string& identity, WallTime time) {
+void RefusedJoins::AddAttempt(const std::string& identity, WallTime time, TimeDelta retry_after) {
   const std::string key = GetCallerKey(identity);
-  Series merged{time, time};
+  Series merged{time, time, time + retry_after};
   for (auto [entry, end] = series_.equal_range(key); entry != end;) {
     if (!IsAdjacent(entry->second, time)) {
       ++entry;
       continue;
     }
     merged = {std::min(merged.first_time, entry->second.first_time),
-              std::max(merged.last_time, entry->second.last_time)};
+              std::max(merged.last_time, entry->second.last_time),
+              std::max(merged.retry_time, entry->second.retry_time)};
     entry = series_.erase(entry);
   }
   if (series_.size() < kMaxSeriesCount) series_.emplace(key, merged);
@@ -44,7 +47,11 @@ std::optional<RefusedJoins::Series> RefusedJoins::FindSeries(const std::string& 
   return latest;
 }
 
-void RefusedJoins::RemoveExpiredSeries(WallTime now) {
+void RefusedJoins::RunMaintenance(WallTime now) {
+  for (auto& [key, series] : series_) {
+    const WallTime time = std::min(now, series.retry_time);
+    if (time - series.last_time >= kExtensionInterval) series.last_time = time;
+  }
   std::erase_if(series_, [now](const auto& entry) {
     return std::chrono::abs(now - entry.second.last_time) > kResumeTimeout;
   });

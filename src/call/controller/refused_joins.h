@@ -15,13 +15,15 @@ class RefusedJoins {
   struct Series {
     WallTime first_time;
     WallTime last_time;
+    WallTime retry_time;  // Until then the client was told to wait, which counts as a further attempt.
   };
 
   // Edges report their attempts in any order.
-  void AddAttempt(const std::string& identity, WallTime time);
+  void AddAttempt(const std::string& identity, WallTime time, TimeDelta retry_after);
   // Returns the series that a join of `identity` at `time` would belong to, or that soon follows that time.
   std::optional<Series> FindSeries(const std::string& identity, WallTime time) const;
-  void RemoveExpiredSeries(WallTime now);
+  // Extends the series of waiting clients, and removes the expired ones.
+  void RunMaintenance(WallTime now);
   bool IsEmpty() const { return series_.empty(); }
 
  private:

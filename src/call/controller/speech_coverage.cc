@@ -3,6 +3,7 @@
 #include "base/io/backoff.h"
 #include "call/protocol/lost_speech_request.h"
 #include "recording/model/finish_speech_request.h"
+#include "recording/model/track_timeline.h"
 
 // See base/io/task.h for why no temporary is part of a co_await expression.
 namespace ronde {
@@ -19,10 +20,13 @@ constexpr TimeDelta kJoinProbeDelay = 200ms;
 constexpr TimeDelta kConfirmedEdgeRetention = kResumeGracePeriod;
 constexpr BackoffPolicy kRetryPolicy = {.initial_delay = 100ms, .max_delay = 1s};
 
-Task<Status> WriteMarker(RecordingCatalog& catalog, RecordingId recording_id, LostSpeech speech) {
+Task<Status> WriteMarker(RecordingCatalog& catalog, RecordingId recording_id, LostSpeech speech,
+                         bool is_late) {
   const RecordingCatalog::Mutation mark_speech =
       [&](RecordingRecord& record) -> Result<RecordingCatalog::Change> {
-    return record.MarkLostSpeech(speech) ? RecordingCatalog::Change::kWrite : RecordingCatalog::Change::kNone;
+    const bool has_changed = is_late ? MarkLateSpeech(*speech.edge_node, speech.start_time, record)
+                                     : record.MarkLostSpeech(speech);
+    return has_changed ? RecordingCatalog::Change::kWrite : RecordingCatalog::Change::kNone;
   };
   const Result<StoredRecording> stored = co_await catalog.UpdateRecording(recording_id, mark_speech);
   co_return stored ? Status(kOk) : stored.GetError();
@@ -215,7 +219,7 @@ LostSpeechHandler::LostSpeechHandler(const ControllerContext& context, Recording
                                      const auto& responder) {
             const WallTime now = context.scheduler.GetWallTime();
             const LostSpeech speech{sender, now - request.start_age, now - request.end_age, true};
-            tasks_.AddTask(WriteMarker(catalog, request.recording_id, speech), responder);
+            tasks_.AddTask(WriteMarker(catalog, request.recording_id, speech, request.is_late), responder);
           })) {}
 
 }  // namespace ronde

@@ -50,6 +50,7 @@ void CallAudio::SetRecording(const std::optional<std::string>& recording_id) {
     if (known_recording_ids_.size() == kMaxKnownRecordingCount) known_recording_ids_.pop_front();
     known_recording_ids_.push_back(*recording_id);
   }
+  if (recording_id_ && recording_id_ != recording_id) late_speech_reporter_.HandleStop(*recording_id_);
   speech_sink_->SetRecording(recording_id_ = recording_id);
 }
 

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "call/edge/edge_context.h"
+#include "call/edge/late_speech_reporter.h"
 #include "call/edge/speech_buffers.h"
 #include "call/protocol/call_settings.h"
 #include "call/protocol/call_state.h"
@@ -67,6 +68,7 @@ class CallAudio {
   // Ends a recording that was started `start_age` ago and has been stopped, whatever the call's state shows.
   // Returns false if speech for it is lost without a marker.
   bool FinishRecording(const std::string& recording_id, TimeDelta start_age);
+  LateSpeechReporter& GetLateSpeechReporter() { return late_speech_reporter_; }
   // Closes the track ledger. Further speech opens another one.
   void FinishLedger();
   // The listener gets the other participants' audio on its audio receive slots until it is unregistered.
@@ -97,6 +99,7 @@ class CallAudio {
   std::optional<std::string> finished_recording_id_;
   Timestamp last_packet_time_ = Timestamp::min();
   SpeechTap speech_tap_{context_.scheduler, context_.speech_buffers, call_id_};
+  LateSpeechReporter late_speech_reporter_{context_, call_id_};
   TileDelays tile_delays_;
   AudioSubscriptions subscriptions_;
   AudioSelector local_selector_;

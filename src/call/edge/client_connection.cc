@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "call/edge/refused_join.h"
 #include "call/protocol/cell_placement.h"
 #include "call/protocol/control_plane_error.h"
 #include "call/protocol/inspection_messages.h"
@@ -270,7 +271,12 @@ Status ClientConnection::AdmitLoad(const JoinRequest& join) {
              overload.HasRoomFor(ClientPriority::kJoin)) {
     return FindCallAndJoin(join);
   }
-  if (Status status = overload.AdmitClient(priority, admission_.call_id); !status) return status;
+  if (Status status = overload.AdmitClient(priority, admission_.call_id); !status) {
+    if (!join.resume)
+      ReportRefusedJoin(host_.context, admission_.call_id, admission_.participant.identity,
+                        status.GetError());
+    return status;
+  }
   RegisterLoad(priority, join);
   return join.exclusive_codecs.empty() ? PrepareSession(join) : CheckCodecsAndPrepare(join);
 }

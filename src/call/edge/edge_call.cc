@@ -21,6 +21,8 @@ constexpr size_t kReplayAllowancePerParticipant = 40;
 constexpr size_t kMaxReplayAllowance = 10 * kReplayAllowancePerParticipant;
 constexpr TimeDelta kDataTimeout = 2s;
 constexpr size_t kMaxHeldMessageCount = 1000;
+// A connection gets them in one burst, which must stay below the limit of its unsent messages.
+constexpr size_t kMaxHandoverMessageCount = 100;
 // Outlasts the interval between two reports and the failover of a controller.
 constexpr TimeDelta kOrphanTimeout = 3s;
 
@@ -91,6 +93,9 @@ void EdgeCall::CommitHandover(const Participant& participant) {
     local->is_handover_pending = false;
     if (!local->is_admitted) AdmitIfListed(*local);
     if (local->is_admitted && local->member != nullptr) local->member->HandleAdmission();
+    for (const auto& message : std::exchange(local->handover_messages, {})) {
+      if (local->MayReceive(message->GetValue())) local->member->GetObserver().HandleData(*message);
+    }
   }
   controller_link_.ScheduleReport();
 }
@@ -411,16 +416,25 @@ void EdgeCall::DeliverData(const DataMessage& message) {
       return context_.counters.Increment("edge_dropped_data_messages");
     return held_messages_.push_back(message);
   }
-  const Broadcast<DataMessage> broadcast(message);
-  for (const auto& [participant_id, local] : participants_) {
-    const bool is_recipient =
-        message.recipients.empty() || std::ranges::count(message.recipients, local.participant.identity) > 0;
-    if (is_recipient && local.IsInside() && !local.is_superseded && !local.is_handover_pending &&
-        participant_id != message.sender_id &&
-        // Captions reveal what is said.
-        (!message.server_message_id || local.member->GetAccess().Allows(Permission::kSubscribe)))
-      local.member->GetObserver().HandleData(broadcast);
+  const auto broadcast = std::make_shared<const Broadcast<DataMessage>>(message);
+  for (auto& [participant_id, local] : participants_) {
+    if (!local.MayReceive(message)) continue;
+    if (!local.is_handover_pending) {
+      local.member->GetObserver().HandleData(*broadcast);
+      continue;
+    }
+    if (local.handover_messages.size() == kMaxHandoverMessageCount)
+      local.handover_messages.erase(local.handover_messages.begin());
+    local.handover_messages.push_back(broadcast);
   }
+}
+
+bool EdgeCall::LocalParticipant::MayReceive(const DataMessage& message) const {
+  const bool is_recipient =
+      message.recipients.empty() || std::ranges::count(message.recipients, participant.identity) > 0;
+  return is_recipient && IsInside() && !is_superseded && participant.id != message.sender_id &&
+         // Captions reveal what is said.
+         (!message.server_message_id || member->GetAccess().Allows(Permission::kSubscribe));
 }
 
 void EdgeCall::FillReport(EdgeReport& report) {

@@ -171,9 +171,12 @@ class EdgeCall {
     bool may_publish_microphone = false;  // As of the last report with a member.
     // While connected, a sample that is not reported yet. Afterwards, the final one.
     std::optional<ConnectionQuality> quality;
+    // Of a pending handover. The client closes its previous connection while they can be in flight there.
+    std::vector<std::shared_ptr<const Broadcast<DataMessage>>> handover_messages;
 
     // Whether it may be told of the call's participants.
     bool IsInside() const { return member != nullptr && is_admitted && !member->GetAccess().is_waiting; }
+    bool MayReceive(const DataMessage& message) const;
   };
   struct Standby {
     Participant participant;

@@ -92,7 +92,10 @@ void ParticipantSession::AddMicrophone(int track_index, bool is_enabled) {
   Source& source = sources_by_track_[track_index] = {SourceKind::kMicrophone, is_enabled};
   if (!is_enabled) unadmitted_audio_.clear();
   source.audio_ingress = std::make_unique<AudioIngress>(
-      context_.scheduler, context_.counters, [this](const std::shared_ptr<Frame>& packet) {
+      context_.scheduler, context_.counters, [this, &source](const std::shared_ptr<Frame>& packet) {
+        LateSpeechReporter& late_speech = call_.GetAudio().GetLateSpeechReporter();
+        if (late_speech.IsWatching() && IsSpeechLevel(packet->audio_level))
+          late_speech.HandlePacket(source.audio_ingress->GetDelay(*packet));
         packet->sync_delay = lip_sync_.AssignAudioDelay(*packet);
         if (unadmitted_packet_age_)
           return call_.GetAudio().RecordUnadmittedPacket(participant_, packet, *unadmitted_packet_age_);

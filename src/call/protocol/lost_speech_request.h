@@ -14,8 +14,10 @@ struct LostSpeechRequest {
   // Since the first and the last lost packet arrived. The clocks of two cells may differ.
   TimeDelta start_age{};
   TimeDelta end_age{};
+  // From any edge: the speech from `start_age` ago until the recording's stop has arrived after that stop.
+  bool is_late = false;
 
-  RONDE_SERIALIZE(recording_id, start_age, end_age)
+  RONDE_SERIALIZE(recording_id, start_age, end_age, is_late)
 };
 
 }  // namespace ronde

@@ -4,6 +4,7 @@
 
 #include "base/crypto/hmac.h"
 #include "base/hash.h"
+#include "call/edge/refused_join.h"
 #include "call/protocol/pin_identity.h"
 #include "cluster/membership/cluster_clock.h"
 #include "gateway/sip/room_responses.h"
@@ -163,8 +164,11 @@ std::optional<SipMessage> RoomService::AdmitInvite(const SipMessage& invite, con
   // A room usually dials a call that runs on another node.
   if (const Status status =
           context_.edge.GetOverloadControl().AdmitClient(ClientPriority::kJoin, claims->call_id);
-      !status)
+      !status) {
+    if (!dialled_pin)
+      ReportRefusedJoin(context_.edge.GetContext(), claims->call_id, claims->identity, status.GetError());
     return CreateRefusal(invite, status.GetError(), refusal_tag);
+  }
 
   std::optional<RoomEntry::Options> entry;
   if (dialled_pin) {

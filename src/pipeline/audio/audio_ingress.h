@@ -27,6 +27,11 @@ class AudioIngress {
   // Chromium's RTP clock stands still during a mute, so the next packet may be moved to
   // the time of its arrival, and the later ones with it.
   void SetMuted(bool is_muted);
+  // By how much the packet that is being passed on is later than the sender's fastest recent one.
+  TimeDelta GetDelay(const Frame& packet) const {
+    return scheduler_.GetNow().time_since_epoch() - packet.position.capture_time.time_since_epoch() -
+           transit_time_.value_or(0us);
+  }
   // True while the sender's latest report may precede such a pause of its clock.
   bool HasOutdatedSenderReport() const { return scheduler_.GetNow() < report_deadline_; }
 

@@ -81,6 +81,28 @@ std::optional<SpeechGap> FindLostTail(const Ledger& ledger, std::span<const Trac
   return gap;
 }
 
+bool MarkLateSpeech(const NodeIdentity& edge_node, WallTime start_time, RecordingRecord& record) {
+  // A repeated request has a slightly different time.
+  constexpr TimeDelta kRepetitionTolerance = 500ms;
+  const std::optional<WallTime> stop_time = FindSpeechCutTime(record);
+  start_time = std::max(start_time, record.start_time);
+  const auto is_marker = [&](const Ledger& ledger) {
+    return ledger.IsTrack() && ledger.writer == edge_node && ledger.writer_sequence == 0 &&
+           ledger.has_dropped_frames && ledger.open_time <= start_time + kRepetitionTolerance;
+  };
+  if (record.deletion_time || !stop_time || start_time >= *stop_time ||
+      std::ranges::any_of(record.ledgers, is_marker))
+    return false;
+  record.ledgers.push_back({.epoch = kTrackEpoch,
+                            .state = LedgerState::kFinished,
+                            .writer = edge_node,
+                            .open_time = start_time,
+                            .end_time = ToCaptureTime(*stop_time),
+                            .has_dropped_frames = true,
+                            .has_separate_audio = true});
+  return true;
+}
+
 CaptureTime AddTrackLedger(const RecordingRecord& record, uint32_t number, const LedgerListing& listing,
                            WallTime now, RecordingTimeline& timeline) {
   const Ledger& ledger = record.ledgers[number];

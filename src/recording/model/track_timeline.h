@@ -29,6 +29,9 @@ CaptureTime GetSpeechLimit(const RecordingRecord& record, const Ledger& ledger);
 std::optional<SpeechGap> FindLostTail(const Ledger& ledger, std::span<const TrackEntry> entries,
                                       WallTime now);
 
+// Marks the speech of `edge_node` from `start_time` until the stop as not saved. Returns true after a change.
+bool MarkLateSpeech(const NodeIdentity& edge_node, WallTime start_time, RecordingRecord& record);
+
 // Adds the segments and speech gaps of the track ledger `number`. Returns the end of its speech.
 CaptureTime AddTrackLedger(const RecordingRecord& record, uint32_t number, const LedgerListing& listing,
                            WallTime now, RecordingTimeline& timeline);

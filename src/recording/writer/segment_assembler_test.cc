@@ -4,6 +4,7 @@
 #include <rapidcheck/gtest.h>
 
 #include "recording/service/recording_test_support.h"
+#include "testing/known_issue.h"
 
 namespace ronde {
 namespace {
@@ -86,6 +87,16 @@ TEST(SegmentAssemblerTest, CountsEachFrameOfAShortStall) {
         .start_time = info.start_time, .end_time = info.end_time, .frame_count = info.frame_count};
     EXPECT_EQ(segment.CountMissingFrames(), skipped_count);
   }
+}
+
+TEST(SegmentAssemblerTest, KnownIssueMarksThePositionOfAShortHole) {
+  SegmentAssembler assembler;
+  uint32_t sequence = 0;
+  for (const TimeDelta time : {0ms, 33ms, 166ms, 200ms})
+    std::ignore = assembler.AddFrame(CreateTestFrame(Epoch{1}, ++sequence, CaptureTime(time), time == 0ms));
+  assembler.FlushSegment();
+  // The timeline has a gap only between two segments.
+  ExpectKnownIssue("OPEN-12", assembler.GetOldestSegment()->info.end_time < CaptureTime(166ms));
 }
 
 }  // namespace

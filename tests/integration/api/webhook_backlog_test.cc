@@ -5,6 +5,7 @@
 #include "call/state/call_keys.h"
 #include "recording/catalog/catalog_format.h"
 #include "recording/model/recording_id.h"
+#include "testing/known_issue.h"
 #include "testing/simulated_io/seed_count_test_support.h"
 #include "tests/integration/api/api_test_support.h"
 
@@ -127,6 +128,19 @@ TEST_F(WebhookBacklogTest, LeavesEtcdAndOutlastsAllNodesAndTwoDisks) {
   DeliverBacklog();
   ExpectEveryEvent();
   EXPECT_EQ(repeated_event_count_, 0);
+}
+
+TEST_F(WebhookBacklogTest, KnownIssueReportsTheEventsOfALostPage) {
+  for (int index = 0; index < 20; ++index) AddEntry("call", 100);
+  world_.RunFor(3s);
+  for (int index = 0; index < kNodeCount; ++index) cluster_.KillNode(index);
+  for (int index = 0; index < kNodeCount; ++index)
+    ASSERT_TRUE(cluster_.RestartNode(index, EventDisk::kEmpty));
+  DeliverBacklog();
+  ASSERT_GT(SumCounters("webhook_events_lost"), 0);
+  ExpectKnownIssue("OPEN-10", std::ranges::any_of(events_, [](const json::value& event) {
+                     return event.at("type") == "events.lost";
+                   }));
 }
 
 TEST_F(WebhookBacklogTest, DeliveredPageIsDeletedOnceNoValidBackupListsIt) {

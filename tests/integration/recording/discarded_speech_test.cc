@@ -17,6 +17,8 @@ class DiscardedSpeechTest : public ApiTest {
   DiscardedSpeechTest() = default;
   explicit DiscardedSpeechTest(const WorkloadCluster& config) : ApiTest(config) {}
 
+  static std::string FormatPayload(size_t index) { return fmt::format("\xf8packet{:06}", index); }
+
   void StartRecording() {
     const json::value summary = RequestJson("POST", "/v1/recordings", R"({"call_id": "call"})");
     path_ = "/v1/recordings/" + std::string(summary.at("recording_id").as_string());
@@ -64,10 +66,9 @@ class DiscardedSpeechTest : public ApiTest {
   ScriptedParticipant* second_connection_ = nullptr;  // Also sends each packet.
   std::string path_;
   Timer timer_{client_host_, [this] { SendPacket(); }};
+  std::vector<WallTime> send_times_;
 
  private:
-  static std::string FormatPayload(size_t index) { return fmt::format("\xf8packet{:06}", index); }
-
   void SendPacket() {
     const std::string payload = FormatPayload(send_times_.size());
     if (second_connection_ != nullptr) {
@@ -80,7 +81,6 @@ class DiscardedSpeechTest : public ApiTest {
   }
 
   WallTime start_time_;
-  std::vector<WallTime> send_times_;
 };
 
 TEST_F(DiscardedSpeechTest, PlaysTheSpeechBetweenTheStartAndTheFirstFrame) {
@@ -112,15 +112,49 @@ TEST_F(DiscardedSpeechTest, KeepsTheSpeechThatOvertakesTheSwitchToAStandby) {
   EXPECT_THAT(StopAndExpectCoverage(), IsEmpty());
 }
 
-TEST_F(DiscardedSpeechTest, MarksTheSpeechOfAnUplinkThatStallsAtTheStop) {
-  StartSpeaker(0);
-  StartRecording();
-  world_.RunFor(3s);
-  // The node sees a stall as the end of the packets within a word, without a mute or a leave.
-  timer_.Stop();
-  world_.RunFor(3s);
-  RequestJson("POST", path_ + "/stop");
-  ExpectKnownIssue("CORE-105", !RequestJson("GET", path_).at("speech_gaps").as_array().empty());
+// The speaker sends nothing for the last 3 s before the stop.
+class StalledUplinkTest : public DiscardedSpeechTest {
+ protected:
+  StalledUplinkTest() {
+    StartSpeaker(0);
+    StartRecording();
+    world_.RunFor(3s);
+    timer_.Stop();
+    world_.RunFor(3s);
+    first_answer_ = RequestJson("POST", path_ + "/stop");
+    world_.RunFor(1s);
+  }
+
+  // Sends the speech of the last `duration` at once.
+  json::value SendBurstAndGetRecording(TimeDelta duration) {
+    for (TimeDelta age = duration; age > 0us; age -= 20ms)
+      speaker_->SendAudioPacket({0xf8, 1, 2}, /*audio_level=*/20,
+                                client_host_.GetNow().time_since_epoch() - age);
+    world_.RunFor(1s);
+    return RequestJson("GET", path_);
+  }
+
+  json::value first_answer_;
+};
+
+TEST_F(StalledUplinkTest, MarksTheSpeechThatArrivesAfterTheStop) {
+  const WallTime stall_time = client_host_.GetWallTime() - 3900ms;
+  const json::value recording = SendBurstAndGetRecording(3900ms);
+  EXPECT_EQ(recording.at("health"), "incomplete");
+  ASSERT_EQ(recording.at("speech_gaps").as_array().size(), 1);
+  const json::value& gap = recording.at("speech_gaps").at(0);
+  EXPECT_EQ(gap.at("reason"), "not_saved");
+  EXPECT_LE(WallTime(TimeDelta(gap.at("start_us").as_int64())), stall_time);
+  EXPECT_EQ(gap.at("end_us"), recording.at("stopped_at_us"));
+}
+
+TEST_F(StalledUplinkTest, SpeechFromAfterTheStopLeavesNoGap) {
+  EXPECT_EQ(SendBurstAndGetRecording(800ms).at("speech_gaps"), json::array());
+}
+
+TEST_F(StalledUplinkTest, KnownIssueTheAnswerToTheStopReportsTheStall) {
+  ASSERT_EQ(SendBurstAndGetRecording(3900ms).at("health"), "incomplete");
+  ExpectKnownIssue("CORE-105", first_answer_.at("state") != "stopped" || first_answer_.at("health") != "ok");
 }
 
 class SecondConnectionSpeechTest : public DiscardedSpeechTest {
@@ -165,6 +199,14 @@ TEST_F(SecondConnectionSpeechTest, MarksTheSpeechThatOvertakesTheCommit) {
   OpenSecondConnection(/*is_handover=*/true);
   CommitHandover(600ms);
   StopAndExpectCoverage();
+}
+
+TEST_F(SecondConnectionSpeechTest, KnownIssueKeepsTheFewPacketsThatOvertakeTheCommit) {
+  OpenSecondConnection(/*is_handover=*/true);
+  const size_t index = send_times_.size() + 1;
+  CommitHandover(70ms);
+  const bool is_marked = StopAndGetSpeechGaps() != json::array();
+  ExpectKnownIssue("SPEECH-1b", is_marked || ReadTrack().find(FormatPayload(index)) != std::string::npos);
 }
 
 TEST_F(SecondConnectionSpeechTest, KeepsTheFirstPacketsOfAClientThatSendsOnOneConnectionAtATime) {

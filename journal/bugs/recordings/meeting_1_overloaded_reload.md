@@ -1,0 +1,13 @@
+# MEETING-1: an overload ended the recording of a participant who reloaded
+
+Found by a model that read its own fix for reloads during an outage of etcd.
+
+**Cause.** The controller learnt only of joins that could not be committed. Overload control refuses a join before that, so the meeting seemed over after 10 s.
+
+**Fix.** The refusing edge sends the controller the identity and the retry time, also for a room with credentials. The time that the client was told to wait counts as further attempts, since it can be 33 s.
+
+**Rejected.** Admitting the last participant despite the overload needs a request to the controller before each refusal.
+
+**Tests.** `OverloadedReloadTest` and `RefusedJoinsTest`
+
+**Cost.** One message per refused join. A client that gives up prolongs its meeting by the retry time. A caller with a PIN is refused before its call is known, and prolongs nothing.
