@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "call/controller/resume_witness.h"
 #include "call/protocol/breakout_id.h"
 #include "call/protocol/control_plane_error.h"
 #include "call/state/waiting_session.h"
@@ -222,6 +223,11 @@ void CallCoordinator::HandleConnection(const Participant& participant, std::opti
   const SessionRecord* session = record != nullptr ? record->FindSession(participant.id) : nullptr;
   if (session == nullptr || !presence_.HandleConnection(*record, participant, loss_age)) return;
   meeting_.HandleConnectedSession(*record, *session);
+  if (record->head.recording && record->head.recording->AwaitsResume() && record->IsRecorded(*session) &&
+      context_.scheduler.GetNow() >= next_resume_notice_time_) {
+    next_resume_notice_time_ = context_.scheduler.GetNow() + kAbsenceConfirmationInterval;
+    AnnounceResume(context_, call_id_);
+  }
   if (live_streams_.HandleConnectedSession(*record, *session) || session->timeout) store_.ScheduleCommit();
 }
 

@@ -121,6 +121,7 @@ class CallCoordinator {
   RecordingService& recording_service_;
   const CallId call_id_;
   std::function<void(bool is_commit)> on_changed_;
+  Timestamp next_resume_notice_time_ = Timestamp::min();
   PresenceTracker presence_{context_};
   RecordedMeeting meeting_;
   StreamedMeeting streamed_meeting_{context_, call_id_, presence_, [this] { store_.ScheduleCommit(); }};

@@ -38,8 +38,15 @@ ControllerService::ControllerService(const ControllerContext& context, Recording
                                      HomeClaimer* home_claimer, const TenantClient* tenants)
     : context_(context),
       recording_service_(recording_service),
-      store_context_{context.scheduler, context.membership, metadata_store, recording_service.GetCatalog(),
-                     context.counters,  has_webhooks,       home_claimer,   tenants},
+      store_context_{context.scheduler,
+                     context.membership,
+                     metadata_store,
+                     recording_service.GetCatalog(),
+                     context.counters,
+                     has_webhooks,
+                     home_claimer,
+                     tenants,
+                     std::bind_front(&ResumeWitness::FindResumeTime, &resume_witness_)},
       maintenance_timer_(context.scheduler, [this] { RunMaintenance(); }) {
   context_.metadata_store = &metadata_store;
   context_.audio_feeds = &audio_feeds_;
@@ -529,6 +536,7 @@ void ControllerService::HandleReport(NodeIdentity edge_node, EdgeReport report,
 }
 
 void ControllerService::RunMaintenance() {
+  resume_witness_.RemoveExpiredResumes();
   pause_detector_.RecordActivity(context_.scheduler.GetNow());
   for (auto entry = coordinators_.begin(); entry != coordinators_.end();)
     entry = entry->second.RunMaintenance() ? std::next(entry) : coordinators_.erase(entry);

@@ -7,6 +7,7 @@
 #include "call/controller/call_controller.h"
 #include "call/controller/call_placer.h"
 #include "call/controller/call_waker.h"
+#include "call/controller/resume_witness.h"
 #include "call/controller/unconfirmed_edge_tracker.h"
 #include "call/protocol/audio_feed_messages.h"
 #include "call/protocol/pause_detector.h"
@@ -73,6 +74,7 @@ class ControllerService {
 
   ControllerContext context_;
   RecordingService& recording_service_;
+  ResumeWitness resume_witness_{context_};
   const CallStoreContext store_context_;
   AudioFeedRegistry audio_feeds_{context_.scheduler};
   std::map<CallId, CallCoordinator> coordinators_;

@@ -36,7 +36,7 @@ Status Apply(Transition& transition, const ClaimCall& command) {
   if (command.has_predecessor_failed && head.meter &&
       transition.now - GetConfirmationTime(*head.meter) > kMaxUnconfirmedMeterAge)
     SkipUnknownUsage(transition);
-  if (predecessor != head.controller) MarkUnconfirmedAbsence(transition);
+  if (predecessor != head.controller) MarkUnconfirmedAbsence(transition, command.resume_time);
   return kOk;
 }
 

@@ -21,6 +21,8 @@ struct ClaimCall {
   // Exceeds every number that the call has used, also before its head was deleted or restored.
   uint64_t min_sequence = 0;
   bool is_metered = false;
+  // When the predecessor last saw a resume of the lost meeting that it had not committed.
+  std::optional<WallTime> resume_time;
 };
 
 // Makes the copy of a lost cell's call the state of this cell. A ClaimCall follows.

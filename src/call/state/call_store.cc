@@ -384,9 +384,10 @@ CallStore::Batch CallStore::PrepareBatch(const Reservation& reservation) {
     if (copy_revision_ != 0) std::ignore = AddCommand(batch, {CreateInheritance(min_sequence)});
     if (outage_start_time_ && working_.head.meter)
       SkipUsage(*working_.head.meter, *outage_start_time_, context_.scheduler.GetWallTime());
-    const CallCommand claim{ClaimCall{self, copy_revision_ != 0 || membership.IsRevoked(head.controller),
-                                      min_sequence,
-                                      context_.tenants != nullptr && !GetTenant(call_id_).empty()}};
+    const CallCommand claim{
+        ClaimCall{self, copy_revision_ != 0 || membership.IsRevoked(head.controller), min_sequence,
+                  context_.tenants != nullptr && !GetTenant(call_id_).empty(),
+                  context_.find_resume_time ? context_.find_resume_time(call_id_) : std::nullopt}};
     std::ignore = AddCommand(batch, claim);
     // A call that is only read, and has no timeout pending, needs no controller.
     batch.needs_write = head.IsActive() || needs_fence_ || !is_usable_;

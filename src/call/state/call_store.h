@@ -30,6 +30,8 @@ struct CallStoreContext {
   bool has_webhooks = false;
   HomeClaimer* home_claimer = nullptr;    // Null unless the cell is part of a deployment.
   const TenantClient* tenants = nullptr;  // Without it, no call is metered or limited.
+  // See `ClaimCall::resume_time`. May be null.
+  std::function<std::optional<WallTime>(const CallId&)> find_resume_time;
 
   // Otherwise no outbox entry is written.
   bool HasWebhook(const CallId& call_id) const {

@@ -89,11 +89,12 @@ void RemoveRecordedEntry(Transition& transition, const SessionRecord& session) {
   if (has_later_sessions) BindRecording(transition, transition.TakeSequence());
 }
 
-void MarkUnconfirmedAbsence(Transition& transition) {
+void MarkUnconfirmedAbsence(Transition& transition, std::optional<WallTime> resume_time) {
   std::optional<RecordingIntent>& recording = transition.head.recording;
   if (!recording || !recording->AwaitsResume()) return;
   const WallTime start_time = std::exchange(recording->confirmation_time, transition.now);
-  if (transition.now - start_time <= kMaxUnconfirmedDuration) return;
+  const bool has_resumed = resume_time && *resume_time >= start_time;
+  if (!has_resumed && transition.now - start_time <= kMaxUnconfirmedDuration) return;
   std::ignore = Apply(transition, ReportMissingEncoder{start_time, transition.now});
   MarkLostSpeech(transition, {.start_time = start_time, .end_time = transition.now});
   recording->unconfirmed_end_time = transition.now;

@@ -162,7 +162,7 @@ void AddRecordedEntry(Transition& transition, const SessionRecord& session, bool
 // Undoes `AddRecordedEntry` for a session whose client never was in the call.
 void RemoveRecordedEntry(Transition& transition, const SessionRecord& session);
 // For a new controller. Marks a gap if a lost participant may have resumed without a commit.
-void MarkUnconfirmedAbsence(Transition& transition);
+void MarkUnconfirmedAbsence(Transition& transition, std::optional<WallTime> resume_time);
 // For the end of the call. It spares a recording whose start has overtaken that request.
 void EndCallRecording(Transition& transition);
 void StopActiveRecording(Transition& transition, StopReason reason, WallTime time);

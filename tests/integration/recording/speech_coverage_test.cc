@@ -336,9 +336,22 @@ TEST_F(UnconfirmedResumeTest, MarksTheSpeechOfAResumeInALongOutage) {
   ExpectMarkedSpeech();
 }
 
-TEST_F(UnconfirmedResumeTest, KnownIssueMarksTheSpeechOfAResumeInAShortOutage) {
+TEST_F(UnconfirmedResumeTest, MarksTheSpeechOfAResumeInAShortOutage) {
   ResumeInOutage(500ms);
-  ExpectKnownIssue("OPEN-3", IsSpeechMarked(RequestJson("GET", path_)));
+  ExpectMarkedSpeech();
+}
+
+TEST_F(UnconfirmedResumeTest, CrashAfterACommittedResumeAndAnotherLossLeavesNoGap) {
+  alice_.CloseConnection();
+  world_.RunFor(20s);
+  alice_.Connect(edge_index_);
+  ASSERT_TRUE(world_.RunUntil([&] { return alice_.IsInCall(); }, 1s));
+  world_.RunFor(500ms);
+  alice_.CloseConnection();
+  world_.RunFor(7s);
+  cluster_.KillNode(controller_index_);
+  world_.RunFor(10s);
+  EXPECT_EQ(RequestJson("GET", path_).at("speech_gaps"), json::array());
 }
 
 TEST_F(UnconfirmedResumeTest, KnownIssueSendsNotSavingDuringAnOutage) {
