@@ -9,6 +9,9 @@ namespace {
 namespace json = boost::json;
 using enum HostAction;
 
+// For this long after a leave or a timeout, an identity passes the lock and the limit.
+constexpr TimeDelta kReloadGracePeriod = 30s;
+
 // Returns the time after which no attempt of `change` can take effect.
 RunTime GetFinalTime(const HostChangeRecord& change) {
   return change.has_unknown_attempt ? RunTime::max() : change.confirm_time.value_or(change.refusal_time);
@@ -22,7 +25,7 @@ struct HostedIdentity {
   FlagHistory is_removed;
   // The moves and recalls in the order of sending, each with the index of its destination.
   std::vector<std::pair<const HostChangeRecord*, int>> moves;
-  bool was_moved = false;
+  RunTime first_move_time = RunTime::max();
   RunTime first_admission_time = RunTime::max();  // When an admission or a move was first sent.
   std::vector<const ClientHistory*> clients;
 
@@ -100,23 +103,36 @@ class HostScriptCheck {
     if (type == "call.updated") {
       limit_ = GetInteger<size_t>(event, "max_participants");
       is_locked_in_events_ = event.at("is_locked").as_bool();
+      has_waiting_room_in_events_ = event.at("has_waiting_room").as_bool();
+      can_have_unreported_end_ = !has_meeting_;
+    }
+    if (type == "call.started") has_meeting_ = true;
+    if (type == "call.ended") {
+      has_meeting_ = false;
+      can_have_unreported_end_ = true;
+      if (event.at("reason") == "call_ended") is_locked_in_events_ = false;
     }
     if (type != "participant.joined" && type != "participant.left") return;
     const std::string name = GetString(event, "identity");
+    const WallTime event_time{TimeDelta(GetInteger<int64_t>(event, "time_us"))};
     const bool is_replacement = std::exchange(replaced_name_, "") == name;
     if (type == "participant.left") {
-      if (event.at("reason") == "replaced") replaced_name_ = name;
+      const std::string reason = GetString(event, "reason");
+      if (reason == "replaced") replaced_name_ = name;
+      if ((reason == "left" || reason == "timeout") &&
+          (is_locked_in_events_ || limit_ != 0 || has_waiting_room_in_events_))
+        leave_times_[name] = event_time;
       return void(open_names_.erase(name));
     }
-    if (!identities_[name].was_moved && event.at("is_resumed") == false && !is_replacement) {
-      Require(limit_ == 0 || open_names_.size() < limit_ || joined_names_.contains(name), time, name,
-              "has first joined beyond max_participants");
-      // An end clears the lock without an event.
-      Require(!is_locked_in_events_ || joined_names_.contains(name) || is_ended_.IsPossible(true, 0s, time),
-              time, name, "has first joined during a lock");
+    const auto leave = leave_times_.find(name);
+    const bool is_reload = leave != leave_times_.end() && event_time - leave->second <= kReloadGracePeriod;
+    if (identities_[name].first_move_time > time && event.at("is_resumed") == false && !is_replacement &&
+        !is_reload) {
+      Require(limit_ == 0 || open_names_.size() < limit_, time, name, "has joined beyond max_participants");
+      if (is_locked_in_events_ && CanFollowUnreportedEnd(event, time)) is_locked_in_events_ = false;
+      Require(!is_locked_in_events_, time, name, "has joined during a lock");
     }
     open_names_.insert(name);
-    joined_names_.insert(name);
   }
 
   // From the request until each viewer of a promoted identity, or each moved one, has a frame that follows
@@ -145,6 +161,7 @@ class HostScriptCheck {
   struct Sender {
     std::string name;
     RunTime expulsion_time;
+    RunTime attempt_time;  // Of its first connection.
   };
 
   void Require(bool holds, RunTime time, std::string_view name, std::string_view problem) {
@@ -152,31 +169,55 @@ class HostScriptCheck {
         holds, time, [&] { return fmt::format("call={} identity={} {}", script_.call_id, name, problem); });
   }
 
-  // A call refuses to move an identity that was removed, or recalled from it, while the move was in flight.
+  // The end of a call without a meeting clears its lock, and causes no event.
+  bool CanFollowUnreportedEnd(const json::value& join_event, RunTime time) const {
+    const auto sender = senders_.find(ParticipantId{GetInteger<uint64_t>(join_event, "participant_id")});
+    const RunTime attempt_time = sender != senders_.end() ? sender->second.attempt_time : RunTime();
+    return can_have_unreported_end_ && is_ended_.IsPossible(true, 0s, time) &&
+           is_locked_.IsPossible(false, attempt_time, time);
+  }
+
+  // A call answers `conflict` to the move of an identity that was removed, or recalled from it, while the
+  // move was in flight.
   bool IsOvertakenMove(const HostChangeRecord& move) const {
-    return move.step.action == kMove &&
-           std::ranges::any_of(history_.changes, [&](const HostChangeRecord& other) {
-             return IsRecall(other.step.action) && other.step.time >= move.step.time &&
-                    other.step.time <= move.refusal_time &&
-                    std::ranges::any_of(other.step.subjects, [&](const auto& subject) {
-                      return std::ranges::count(move.step.subjects, subject.first,
-                                                &std::pair<std::string, int>::first) > 0;
-                    });
-           });
+    if (move.step.action != kMove) return false;
+    std::string conflict;
+    std::ignore = ReadJson(move.refusal, [&](const json::value& body) {
+      if (body.at("error").at("code") == "conflict") conflict = GetString(body.at("error"), "message");
+    });
+    const auto explains_conflict = [&](const HostStep& recall, const std::string& name) {
+      const std::string prefix = fmt::format("identity={:?} was ", name);
+      return std::ranges::count(move.step.subjects, name, &std::pair<std::string, int>::first) > 0 &&
+             ((recall.action == kRemove && conflict.starts_with(prefix + "removed")) ||
+              conflict.starts_with(fmt::format("{}moved to call_id={}:", prefix, script_.call_id)));
+    };
+    return std::ranges::any_of(history_.changes, [&](const HostChangeRecord& other) {
+      return IsRecall(other.step.action) && other.step.time >= move.step.time &&
+             other.step.time <= move.refusal_time &&
+             std::ranges::any_of(other.step.subjects, [&](const auto& subject) {
+               return explains_conflict(other.step, subject.first);
+             });
+    });
   }
 
   // A session begins with an answered join with a token. It lasts through resumes and moves, and until the
   // first removal or end that was sent after that answer.
   void AddSessions(const std::string& name, const HostedIdentity& identity) {
     RunTime expulsion_time = RunTime::max();
+    RunTime session_start_time{};
     for (const ClientHistory* client : identity.clients) {
       for (const ConnectionRecord& connection : client->connections) {
         if (!connection.is_resume && connection.joined_time) {
+          session_start_time = connection.attempt_time;
           expulsion_time = std::min(identity.is_removed.FindConfirmedSet(*connection.joined_time),
                                     is_ended_.FindConfirmedSet(*connection.joined_time));
         }
         expulsion_times_[&connection] = expulsion_time;
-        if (connection.joined_time) senders_[connection.participant_id] = {name, expulsion_time};
+        session_start_times_[&connection] =
+            connection.is_resume ? session_start_time : connection.attempt_time;
+        if (connection.joined_time)
+          senders_.try_emplace(connection.participant_id, Sender{name, {}, connection.attempt_time})
+              .first->second.expulsion_time = expulsion_time;
       }
     }
   }
@@ -225,7 +266,7 @@ class HostScriptCheck {
         add_write(identity.is_blocked, step.action == kBlock);
       if (step.action == kSendToWaitingRoom) add_write(identity.is_waiting, true);
       if (step.action == kMove || IsRecall(step.action)) identity.moves.emplace_back(&change, destination);
-      identity.was_moved |= step.action == kMove;
+      if (step.action == kMove) identity.first_move_time = std::min(identity.first_move_time, step.time);
       if (step.action != kAdmit && step.action != kMove) continue;
       add_write(identity.is_waiting, false, /*is_optional=*/step.action == kMove);
       identity.first_admission_time = std::min(identity.first_admission_time, step.time);
@@ -263,18 +304,22 @@ class HostScriptCheck {
 
   // A message was sent at some time since its connection's join.
   void CheckMessage(const ScriptClientRecord& client, const CallMessageRecord& message) {
-    const RunTime start = client.history.connections[message.connection_index].attempt_time;
+    const ConnectionRecord& connection = client.history.connections[message.connection_index];
+    const RunTime start = connection.attempt_time;
+    // A readmission or a reopening does not revive an earlier session.
+    const RunTime session_start = session_start_times_.at(&connection);
     const auto require = [&](bool holds, std::string_view problem) {
       Require(holds, message.time, client.identity, problem);
     };
     if (message.type == "error") {
-      require(message.detail.empty() ||
-                  (message.detail == "removed" &&
-                   identities_[client.identity].is_removed.IsPossible(true, 0s, message.time)) ||
-                  (message.detail == "call_ended" && is_ended_.IsPossible(true, 0s, message.time)) ||
-                  (message.detail == "call_locked" && is_locked_.IsPossible(true, start, message.time)) ||
-                  (message.detail == "call_full" && is_limited_.IsPossible(true, start, message.time)),
-              "was refused without a cause as " + message.detail);
+      require(
+          message.detail.empty() ||
+              (message.detail == "removed" &&
+               identities_[client.identity].is_removed.IsPossible(true, session_start, message.time)) ||
+              (message.detail == "call_ended" && is_ended_.IsPossible(true, session_start, message.time)) ||
+              (message.detail == "call_locked" && is_locked_.IsPossible(true, start, message.time)) ||
+              (message.detail == "call_full" && is_limited_.IsPossible(true, start, message.time)),
+          "was refused without a cause as " + message.detail);
     } else if (message.type != "joined" && message.type != "moved") {
       require(identities_[client.identity].is_waiting.IsPossible(false, start, message.time),
               "got the message " + message.type + " in the waiting room");
@@ -325,6 +370,7 @@ class HostScriptCheck {
   std::map<std::string, HostedIdentity> identities_;
   std::map<ParticipantId, Sender> senders_;
   std::map<const ConnectionRecord*, RunTime> expulsion_times_;
+  std::map<const ConnectionRecord*, RunTime> session_start_times_;
   FlagHistory is_ended_;
   FlagHistory has_waiting_room_;
   FlagHistory is_locked_;
@@ -332,8 +378,11 @@ class HostScriptCheck {
   // The main call, as of the last event.
   size_t limit_ = 0;
   bool is_locked_in_events_ = false;
+  bool has_waiting_room_in_events_ = false;
+  bool has_meeting_ = false;
+  bool can_have_unreported_end_ = true;  // Since the last `call.updated`.
   std::set<std::string> open_names_;
-  std::set<std::string> joined_names_;
+  std::map<std::string, WallTime> leave_times_;  // Of the leaves that allow a reload.
   std::string replaced_name_;
 };
 
