@@ -56,7 +56,7 @@ class H264Decoder : public ImageDecoder {
 
  private:
   Result<ImagePointer> DelegateFrame(ByteView payload) {
-    Result<ImagePointer> image = decoder_->DecodeFrame(payload);
+    Result<ImagePointer> image = decoder_->DecodeFrame(payload, GetBudget().GetMemory());
     GetBudget().AddPixels(decoder_->GetFramePixelCount());
     return image;
   }

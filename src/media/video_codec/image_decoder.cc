@@ -11,8 +11,8 @@ Status CheckImageSize(int64_t width, int64_t height) {
                            kMaxDecodedDimension, kMaxDecodedPixelCount)};
 }
 
-Result<ImagePointer> ImageDecoder::DecodeFrame(ByteView payload) {
-  budget_.StartFrame();
+Result<ImagePointer> ImageDecoder::DecodeFrame(ByteView payload, DecoderMemory* memory) {
+  budget_.StartFrame(memory);
   Result<ImagePointer> image = DecodePayload(payload);
   if (!budget_.GetStatus()) return budget_.GetStatus().GetError();
   // A frame of VP9 or AV1 can show an earlier picture, which is copied.

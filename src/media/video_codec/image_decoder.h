@@ -25,8 +25,9 @@ class ImageDecoder {
   virtual ~ImageDecoder() = default;
 
   // Returns the newest image in display order, or null if the frame completes none. After an error, continue
-  // with a new decoder and a keyframe. kResourceExhausted means that the stream exceeds a limit.
-  Result<ImagePointer> DecodeFrame(ByteView payload);
+  // with a new decoder and a keyframe. kResourceExhausted means that the stream exceeds a limit, or
+  // `memory`, unless that is null.
+  Result<ImagePointer> DecodeFrame(ByteView payload, DecoderMemory* memory = nullptr);
   // Returns the pixels that the last frame has decoded, also if they were not shown.
   int64_t GetFramePixelCount() const { return budget_.GetFramePixelCount(); }
 

@@ -4,7 +4,8 @@
 
 namespace ronde {
 
-void PictureBudget::StartFrame() {
+void PictureBudget::StartFrame(DecoderMemory* memory) {
+  memory_ = memory;
   frame_pixel_count_ = 0;
   status_ = kOk;
 }
@@ -18,6 +19,8 @@ std::shared_ptr<const void> PictureBudget::ReservePicture(int64_t size, int64_t 
   } else if (frame_pixel_count_ + pixel_count > kMaxFramePixelCount) {
     status_ = Error{ErrorCode::kResourceExhausted,
                     fmt::format("the pictures of one frame exceed max_pixel_count={}", kMaxFramePixelCount)};
+  } else if (status_ && memory_ != nullptr) {
+    status_ = memory_->Reserve(*total_size_ + size);
   }
   if (!status_) return nullptr;
   frame_pixel_count_ += pixel_count;

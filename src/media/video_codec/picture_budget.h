@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "base/result.h"
+#include "media/video_codec/decoder_memory.h"
 
 namespace ronde {
 
@@ -20,7 +21,8 @@ class PictureBudget {
   // A frame of VP9 or AV1 can have any number of pictures.
   static constexpr int64_t kMaxFramePixelCount = 8 * kMaxDecodedPixelCount;
 
-  void StartFrame();
+  // The frame's pictures also count in `memory`, unless that is null.
+  void StartFrame(DecoderMemory* memory = nullptr);
   // Call before allocating `size` bytes, which count until any thread releases the result. Returns null, and
   // sets the status, if they or `pixel_count` exceed a limit.
   std::shared_ptr<const void> ReservePicture(int64_t size, int64_t pixel_count);
@@ -28,11 +30,13 @@ class PictureBudget {
   void AddPixels(int64_t pixel_count) { frame_pixel_count_ += pixel_count; }
 
   // These describe the current frame.
+  DecoderMemory* GetMemory() const { return memory_; }
   const Status& GetStatus() const { return status_; }
   int64_t GetFramePixelCount() const { return frame_pixel_count_; }
 
  private:
   const std::shared_ptr<std::atomic<int64_t>> total_size_ = std::make_shared<std::atomic<int64_t>>(0);
+  DecoderMemory* memory_ = nullptr;
   int64_t frame_pixel_count_ = 0;
   Status status_ = kOk;
 };

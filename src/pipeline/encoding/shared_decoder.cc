@@ -30,6 +30,9 @@ constexpr int64_t kMaxForegroundPixelCount = 16'000'000;
 // While a work item is in flight, only that item uses it. The item may outlive the SharedDecoder.
 class DecoderState {
  public:
+  explicit DecoderState(std::shared_ptr<DecoderMemory::SharedSize> shared_size)
+      : memory_(std::move(shared_size)) {}
+
   // Returns null if the frame shows no image.
   Result<ImagePointer> DecodeFrame(const Frame& frame) {
     // Only a new decoder holds its images back until a gradual refresh is complete.
@@ -42,7 +45,7 @@ class DecoderState {
     }
     pixel_count_ = 0;
     if (!decoder_) return Error{ErrorCode::kDataCorrupted, "the decoder has no keyframe"};
-    Result<ImagePointer> image = decoder_->DecodeFrame(frame.payload);
+    Result<ImagePointer> image = decoder_->DecodeFrame(frame.payload, &memory_);
     pixel_count_ = decoder_->GetFramePixelCount();
     if (!image) {
       decoder_.reset();
@@ -58,6 +61,7 @@ class DecoderState {
   int64_t GetPixelCount() const { return pixel_count_; }
 
  private:
+  DecoderMemory memory_;
   int64_t pixel_count_ = 0;
   Codec codec_{};
   InstructionSet instruction_set_ = DetectInstructionSet();
@@ -79,11 +83,13 @@ struct Consumer {
 // Decodes one source on the worker pool, one frame at a time, for all its consumers.
 class SharedDecoder {
  public:
-  SharedDecoder(const CodecEnvironment& environment, SourceId source)
+  SharedDecoder(const CodecEnvironment& environment, SourceId source,
+                std::shared_ptr<DecoderMemory::SharedSize> shared_size)
       : environment_(environment),
         source_(source),
         switcher_(environment.scheduler, environment.router, std::nullopt,
                   [this](const FramePointer& frame) { QueueFrame(frame); }),
+        state_(std::make_shared<DecoderState>(std::move(shared_size))),
         last_image_time_(environment.scheduler.GetNow()),
         check_timer_(environment.scheduler, [this] { CheckDecodability(); }) {
     check_timer_.StartPeriodic(kDecodabilityCheckInterval);
@@ -213,7 +219,7 @@ class SharedDecoder {
   std::vector<const Consumer*> consumers_;
   StreamSwitcher switcher_;
   std::deque<FramePointer> queue_;
-  const std::shared_ptr<DecoderState> state_ = std::make_shared<DecoderState>();
+  const std::shared_ptr<DecoderState> state_;
   FramePointer newest_frame_;
   ImagePointer newest_image_;
   bool is_decoding_ = false;
@@ -256,10 +262,12 @@ class DecodingReader : public SourceReader {
 SourceReaderFactory CreateDecodingReaderFactory(const CodecEnvironment& environment) {
   // A participant ID is unique in the cluster, so a source ID is too.
   const auto decoders = std::make_shared<std::map<SourceId, std::weak_ptr<SharedDecoder>>>();
-  return [environment, decoders](SourceId source, SourceReader::FrameCallback on_frame) {
+  const auto shared_size = std::make_shared<DecoderMemory::SharedSize>(0);
+  return [environment, decoders, shared_size](SourceId source, SourceReader::FrameCallback on_frame) {
     std::erase_if(*decoders, [](const auto& entry) { return entry.second.expired(); });
     std::shared_ptr<SharedDecoder> decoder = (*decoders)[source].lock();
-    if (!decoder) (*decoders)[source] = decoder = std::make_shared<SharedDecoder>(environment, source);
+    if (!decoder)
+      (*decoders)[source] = decoder = std::make_shared<SharedDecoder>(environment, source, shared_size);
     return std::make_unique<DecodingReader>(std::move(decoder), std::move(on_frame));
   };
 }
