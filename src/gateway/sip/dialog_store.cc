@@ -35,7 +35,8 @@ Result<RoomRecord> DialogStore::DecryptRecord(const CallId& call_id, Participant
   return Deserialize<RoomRecord>(*value);
 }
 
-void DialogStore::StoreRecord(const RoomRecord& record) {
+void DialogStore::StoreRecord(const RoomRecord& record, std::function<void()> on_committed) {
+  if (on_committed) commit_callbacks_[record.GetId()] = std::move(on_committed);
   QueueUpdate(
       {record.admission.call_id, {record.GetId(), record.term, record.version, EncryptRecord(record)}});
 }
@@ -61,6 +62,7 @@ void DialogStore::SendUpdate(ParticipantId participant_id) {
         const UpdateDialog& latest = updates_.at(participant_id).update;
         if (status && sent == std::pair(latest.term, latest.version)) {
           updates_.erase(participant_id);
+          if (const auto callback = commit_callbacks_.extract(participant_id)) callback.mapped()();
           return;
         }
         context_.scheduler.ScheduleTask(context_.scheduler.GetNow() + kRetryDelay,

@@ -23,7 +23,8 @@ class DialogStore {
   // After a change, each record must be stored again, so that it outlives the earlier key.
   uint32_t GetKeyVersion() const { return token_key_.GetVersion(); }
 
-  void StoreRecord(const RoomRecord& record);
+  // `on_committed` runs once this or a later update is committed, unless another callback has replaced it.
+  void StoreRecord(const RoomRecord& record, std::function<void()> on_committed = {});
   // For a dialog that has ended without a leave.
   void DeleteDialog(const CallId& call_id, ParticipantId participant_id, uint32_t term);
 
@@ -35,6 +36,7 @@ class DialogStore {
   const KeyRing token_key_;
   // Each has a request in flight or a retry scheduled.
   std::map<ParticipantId, UpdateDialogRequest> updates_;
+  std::map<ParticipantId, std::function<void()>> commit_callbacks_;  // Each has an entry in `updates_`.
   CallbackGuard guard_;
 };
 

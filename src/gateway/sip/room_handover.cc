@@ -39,9 +39,17 @@ void RoomHandover::ReleaseRecord() {
   release_timer_.StartAfter(kReleaseInterval);
 }
 
-void RoomHandover::RelayRequest(SipMessage request, std::function<void(const SipMessage&)> on_response) {
+void RoomHandover::ForwardKeypadState() {
+  has_keypad_change_ = true;
+  if (!successor_) return;
+  context_.messenger.Send(*successor_, RoomKeypadMessage{record_.dialog.call_id, record_.dialog.remote.tag,
+                                                         media_.GetKeypadState()});
+}
+
+void RoomHandover::RelayRequest(NodeId successor, SipMessage request,
+                                std::function<void(const SipMessage&)> on_response) {
   release_timer_.Stop();
-  has_successor_ = true;
+  if (std::exchange(successor_, successor) != successor && has_keypad_change_) ForwardKeypadState();
   // A BYE of this node must not be out of order.
   record_.dialog.local_sequence_number =
       std::max(record_.dialog.local_sequence_number, request.sequence_number);

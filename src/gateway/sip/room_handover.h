@@ -20,9 +20,11 @@ class RoomHandover {
   RoomHandover(const RoomContext& context, RoomRecord& record, RoomMedia& media, RequestSender send_request,
                std::function<void(bool)> on_finished);
 
-  void RelayRequest(SipMessage request, std::function<void(const SipMessage&)> on_response);
+  void RelayRequest(NodeId successor, SipMessage request, std::function<void(const SipMessage&)> on_response);
+  // Call after each key. The successor may have claimed an earlier record.
+  void ForwardKeypadState();
   // True once a standby has claimed the room and has sent it a request.
-  bool HasSuccessor() const { return has_successor_; }
+  bool HasSuccessor() const { return successor_.has_value(); }
 
  private:
   void ReleaseRecord();
@@ -34,7 +36,8 @@ class RoomHandover {
   const RequestSender send_request_;
   std::function<void(bool)> on_finished_;
   size_t release_count_ = 0;
-  bool has_successor_ = false;
+  std::optional<NodeId> successor_;
+  bool has_keypad_change_ = media_.GetKeypadState().has_star;
   Timer release_timer_;
   Timer timeout_timer_;
   CallbackGuard guard_;

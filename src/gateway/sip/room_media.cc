@@ -55,10 +55,12 @@ Status EnforceEncryption(const SipDescription& local, SipDescription& remote, Sd
 
 }  // namespace
 
-RoomMedia::RoomMedia(const RoomContext& context, RoomRecord& record, RoomParticipant::Callbacks callbacks)
+RoomMedia::RoomMedia(const RoomContext& context, RoomRecord& record, RoomParticipant::Callbacks callbacks,
+                     std::function<void(bool)> on_key)
     : context_(context),
       record_(record),
       callbacks_(std::move(callbacks)),
+      on_key_(std::move(on_key)),
       connection_(context, {fmt::format("ronde-{}", ToInteger(record.GetId())), record.peer_addresses},
                   {.on_frame = std::bind_front(&RoomMedia::HandleFrame, this),
                    .on_keyframe_needed = BindParticipant(&RoomParticipant::HandleKeyframeNeeded),
@@ -244,9 +246,16 @@ void RoomMedia::UpdateAudibility() {
 
 void RoomMedia::ApplyKey(char key) {
   if (entry_) return entry_->HandleKey(key);
-  if (!participant_ || !is_started_ || !controls_.HandleKey(key, participant_->IsMutedByHost())) return;
-  UpdateParticipant();
-  callbacks_.on_record_change();
+  if (!participant_ || !is_started_) return;
+  const bool has_changed_record = controls_.HandleKey(key, participant_->IsMutedByHost());
+  if (has_changed_record) UpdateParticipant();
+  on_key_(has_changed_record);
+}
+
+void RoomMedia::SetKeypadState(const KeypadState& state) {
+  const bool has_changed_record = controls_.SetKeypadState(state);
+  if (has_changed_record && participant_) UpdateParticipant();
+  on_key_(has_changed_record);
 }
 
 // Removes the slides from `remote` if this side cannot take them.

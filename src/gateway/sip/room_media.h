@@ -13,7 +13,9 @@ namespace ronde {
 class RoomMedia {
  public:
   // `record` must outlive this object, which maintains its media fields and the participant's generation.
-  RoomMedia(const RoomContext& context, RoomRecord& record, RoomParticipant::Callbacks callbacks);
+  // `on_key` runs after each key in the call, instead of `on_record_change`.
+  RoomMedia(const RoomContext& context, RoomRecord& record, RoomParticipant::Callbacks callbacks,
+            std::function<void(bool has_changed_record)> on_key);
 
   // For a caller without a call: call it before `Initialize`. The caller gets the entry screen until
   // `EnterCall`.
@@ -58,10 +60,13 @@ class RoomMedia {
   // The room's next frame makes it kSending.
   void SetPresence(RoomPresence presence);
 
-  // See TelephoneControls for these three.
+  // See TelephoneControls for these six.
   void SetAccess(const ParticipantAccess& access);
   void SetAnnouncements(const std::set<VoicePrompt>& prompts) { controls_.SetAnnouncements(prompts); }
   void HandleHostUnmute() { controls_.HandleHostUnmute(); }
+  KeypadState GetKeypadState() const { return controls_.GetKeypadState(); }
+  void SetKeypadState(const KeypadState& state);
+  void ConfirmMute() { controls_.ConfirmMute(); }
   void HandleKeyframeRequest();
   void HandleKey(KeyReader::Path path, char key);
   bool IsReceivingVideo() const;
@@ -96,6 +101,7 @@ class RoomMedia {
   const RoomContext& context_;
   RoomRecord& record_;
   const RoomParticipant::Callbacks callbacks_;
+  const std::function<void(bool)> on_key_;
   SipDescription local_;
   SipDescription remote_;
   std::string last_local_sdp_;

@@ -113,6 +113,35 @@ struct RoomCopyMessage {
   RONDE_SERIALIZE(record, is_released)
 };
 
+// A standby's answer confirms that it has the copy.
+struct RoomCopyRequest {
+  static constexpr MessageType kType{"room.confirmed_copy", PriorityChannel::kControl};
+  using Response = std::monostate;
+
+  RoomRecord record;
+  RONDE_SERIALIZE(record)
+};
+
+// What a caller has set with the keypad.
+struct KeypadState {
+  bool is_self_muted = false;
+  bool is_camera_off = false;
+  bool has_star = false;  // The last key is a recent "*".
+
+  bool operator==(const KeypadState&) const = default;
+  RONDE_SERIALIZE(is_self_muted, is_camera_off, has_star)
+};
+
+// From a draining owner, which gets the room's keys until the room has accepted its successor.
+struct RoomKeypadMessage {
+  static constexpr MessageType kType{"room.keypad", PriorityChannel::kControl};
+
+  std::string sip_call_id;
+  std::string remote_tag;
+  KeypadState state;
+  RONDE_SERIALIZE(sip_call_id, remote_tag, state)
+};
+
 // Asks a former owner of a room to send it a request. A firewall or NAT may admit only that node.
 struct RelaySipRequest {
   static constexpr MessageType kType{"room.relay", PriorityChannel::kControl};

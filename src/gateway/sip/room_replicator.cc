@@ -41,7 +41,31 @@ void RoomReplicator::ReplicateRecord() {
   needs_update_ |= UpdateVersion();
   if (context_.scheduler.GetNow() >= min_update_time_ && std::exchange(needs_update_, false))
     context_.dialog_store.StoreRecord(record_);
+  UpdateStandbys();
+  for (const NodeIdentity& standby : record_.standbys)
+    context_.messenger.Send(standby.id, RoomCopyMessage{record_});
+}
 
+void RoomReplicator::ReplicateDurably(std::function<void()> on_durable) {
+  durability_guard_.CancelCallbacks();
+  const std::function<void()> finish = durability_guard_.Bind([this, on_durable = std::move(on_durable)] {
+    durability_guard_.CancelCallbacks();
+    on_durable();
+  });
+  UpdateVersion();
+  needs_update_ = false;
+  UpdateStandbys();
+  context_.dialog_store.StoreRecord(record_, finish);
+  const auto pending_count = std::make_shared<size_t>(record_.standbys.size());
+  for (const NodeIdentity& standby : record_.standbys) {
+    context_.messenger.Call(standby.id, RoomCopyRequest{record_}, kControlChannelLifetime,
+                            [pending_count, finish](const Status& status) {
+                              if (status && --*pending_count == 0) finish();
+                            });
+  }
+}
+
+void RoomReplicator::UpdateStandbys() {
   std::vector<NodeIdentity>& standbys = record_.standbys;
   std::erase_if(standbys, [this](const NodeIdentity& node) {
     return context_.membership.IsRevoked(node) || context_.membership.IsUnschedulable(node.id) ||
@@ -53,7 +77,6 @@ void RoomReplicator::ReplicateRecord() {
         standbys.push_back(node->identity);
     }
   }
-  for (const NodeIdentity& standby : standbys) context_.messenger.Send(standby.id, RoomCopyMessage{record_});
 }
 
 void RoomReplicator::DeleteRecord(bool has_left) {

@@ -17,6 +17,9 @@ class RoomReplicator {
   StoredDialog CreateDialog();
   // Call after each change of a joined room's record, and about once a second.
   void ReplicateRecord();
+  // Replaces that call for a change that the room is told of. `on_durable` runs once the change is committed,
+  // or each standby has it, unless this method is called again first.
+  void ReplicateDurably(std::function<void()> on_durable);
   // The record belongs to another call now, which may lack its latest changes.
   void HandleMove() { durable_state_.clear(); }
   // The dialog has ended. Without `has_left`, no leave deletes it.
@@ -25,12 +28,14 @@ class RoomReplicator {
  private:
   // Returns true if a takeover depends on a change since the last call.
   bool UpdateVersion();
+  void UpdateStandbys();
 
   const RoomContext& context_;
   RoomRecord& record_;
   const Timestamp min_update_time_;
   Bytes durable_state_;
   bool needs_update_ = false;
+  CallbackGuard durability_guard_;
 };
 
 }  // namespace ronde

@@ -58,8 +58,14 @@ RoomService::RoomService(EdgeService& edge, MetadataStore& metadata_store, const
               session->TakeOver(relay_node, std::move(ports));
           }),
       relay_handler_(context_.messenger.RegisterRequestHandler<RelaySipRequest>(
-          [this](const MessageSender&, RelaySipRequest relay, const auto& responder) {
-            RelayRequest(std::move(relay), responder);
+          [this](const MessageSender& sender, RelaySipRequest relay, const auto& responder) {
+            RelayRequest(sender.id, std::move(relay), responder);
+          })),
+      keypad_handler_(context_.messenger.RegisterHandler<RoomKeypadMessage>(
+          [this](const MessageSender&, const RoomKeypadMessage& message) {
+            if (const auto session = sessions_.find({message.sip_call_id, message.remote_tag});
+                session != sessions_.end())
+              session->second.SetKeypadState(message.state);
           })),
       dial_agent_(context_, metadata_store, handoff.sent_dials,
                   {std::bind_front(&RoomService::Dial, this), std::bind_front(&RoomService::StopDial, this)}),
@@ -86,10 +92,12 @@ void RoomService::HangUpRooms() {
     session.HangUp("the node is stopping, and no other node took the call over");
 }
 
-void RoomService::RelayRequest(RelaySipRequest relay, std::function<void(Result<SipMessage>)> responder) {
+void RoomService::RelayRequest(NodeId sender, RelaySipRequest relay,
+                               std::function<void(Result<SipMessage>)> responder) {
   const auto session = sessions_.find({relay.request.call_id, relay.request.to.tag});
   RoomHandover* const handover = session != sessions_.end() ? session->second.FindHandover() : nullptr;
-  if (handover != nullptr) return handover->RelayRequest(std::move(relay.request), std::move(responder));
+  if (handover != nullptr)
+    return handover->RelayRequest(sender, std::move(relay.request), std::move(responder));
   if (!relay.next_hop)
     return responder(Error{ErrorCode::kNotFound, "this node is not handing the room over"});
   endpoint_.SendRequest(std::move(relay.request), *relay.next_hop, std::move(responder));

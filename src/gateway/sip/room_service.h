@@ -36,7 +36,7 @@ class RoomService {
                                                        bool has_session);
   std::optional<SipMessage> AdmitInvite(const SipMessage& invite, const SipPeer& peer,
                                         std::string_view refusal_tag);
-  void RelayRequest(RelaySipRequest relay, std::function<void(Result<SipMessage>)> responder);
+  void RelayRequest(NodeId sender, RelaySipRequest relay, std::function<void(Result<SipMessage>)> responder);
   RtpLoop& SelectRtpLoop();
   // Returns null if the dialog has a session already.
   RoomSession* CreateSession(RoomRecord&& record);
@@ -59,6 +59,7 @@ class RoomService {
   std::map<SessionKey, RoomSession> sessions_;
   RoomStandby standby_;
   Registration relay_handler_;
+  Registration keypad_handler_;
   DialAgent dial_agent_;
   Timer dial_drain_timer_;
 };

@@ -106,7 +106,8 @@ RoomSession::RoomSession(const RoomContext& context, RoomRecord record, std::fun
 
               .on_access = std::bind_front(&RoomSession::HandleAccess, this),
               .on_host_unmute = [this] { media_.HandleHostUnmute(); },
-              .on_announcements = [this](const auto& prompts) { media_.SetAnnouncements(prompts); }}) {
+              .on_announcements = [this](const auto& prompts) { media_.SetAnnouncements(prompts); }},
+             std::bind_front(&RoomSession::HandleKey, this)) {
   record_.dialog.local_sequence_number = record_.term * kSequenceNumbersPerTerm;
   maintenance_timer_.StartPeriodic(kMaintenanceInterval);
 }
@@ -588,6 +589,13 @@ void RoomSession::ReplicateRecord() {
   if (!IsOwner()) return;
   media_.UpdateRecord();
   if (HasJoined()) replicator_.ReplicateRecord();
+}
+
+void RoomSession::HandleKey(bool has_changed_record) {
+  if (state_ == State::kHandingOver) return handover_->ForwardKeypadState();
+  if (!has_changed_record || !IsOwner() || !HasJoined()) return;
+  media_.UpdateRecord();
+  replicator_.ReplicateDurably([this] { media_.ConfirmMute(); });
 }
 
 // Unlike other causes, this does not wait for the lease: a standby would end the dialog too.

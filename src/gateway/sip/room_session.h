@@ -37,6 +37,8 @@ class RoomSession {
   bool StartHandover();
   // Null unless a handover is in progress.
   RoomHandover* FindHandover() { return state_ == State::kHandingOver ? &*handover_ : nullptr; }
+  // For a `RoomKeypadMessage`.
+  void SetKeypadState(const KeypadState& state) { media_.SetKeypadState(state); }
   // Tells the room `cause` with a refusal or a BYE.
   void HangUp(std::string_view cause);
 
@@ -118,6 +120,7 @@ class RoomSession {
   void LeaveMovedSession();
 
   void ReplicateRecord();
+  void HandleKey(bool has_changed_record);
   void Evict();
   void RunMaintenance();
   void CheckAdmissionTimeout(Timestamp now);

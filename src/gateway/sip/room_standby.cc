@@ -43,6 +43,13 @@ RoomStandby::RoomStandby(const RoomContext& context, RoomHandoff& handoff, TakeO
         if (!context_.membership.IsRevoked(sender))
           StoreCopy({std::move(message.record), sender, context_.scheduler.GetNow()}, message.is_released);
       }));
+  registrations_.push_back(messenger.RegisterRequestHandler<RoomCopyRequest>(
+      [this](const MessageSender& sender, RoomCopyRequest request, const auto& responder) {
+        if (context_.membership.IsRevoked(sender))
+          return responder(Error{ErrorCode::kConflict, "the room's owner is revoked"});
+        StoreCopy({std::move(request.record), sender, context_.scheduler.GetNow()}, /*is_released=*/false);
+        responder(kOk);
+      }));
   registrations_.push_back(messenger.RegisterHandler<OrphanedDialogMessage>(
       [this](const MessageSender&, const OrphanedDialogMessage& message) { HandleOrphan(message); }));
   registrations_.push_back(

@@ -18,6 +18,7 @@ void TelephoneControls::SetAudible(bool is_audible) {
   if (std::exchange(is_audible_, is_audible) == is_audible) return;
   // The entry screen's prompts are not this object's to stop.
   if (current_prompt_ || access_.is_waiting || !announcements_.empty()) RestartPrompts();
+  if (is_audible && deferred_prompt_) PlayPrompt(*std::exchange(deferred_prompt_, std::nullopt));
 }
 
 bool TelephoneControls::SetAccess(const ParticipantAccess& access) {
@@ -78,9 +79,37 @@ bool TelephoneControls::HandleKey(char key, bool is_muted_by_host) {
     PlayPrompt(VoicePrompt::kMutedByHost);
     return turns_camera_on;
   }
-  record_.is_self_muted = !record_.is_self_muted;
-  PlayPrompt(record_.is_self_muted ? VoicePrompt::kMuted : VoicePrompt::kUnmuted);
+  SetSelfMuted(!record_.is_self_muted);
   return true;
+}
+
+void TelephoneControls::SetSelfMuted(bool is_muted) {
+  record_.is_self_muted = is_mute_unconfirmed_ = is_muted;
+  deferred_prompt_.reset();
+  if (!is_muted) PlayOrDeferPrompt(VoicePrompt::kUnmuted);
+}
+
+void TelephoneControls::ConfirmMute() {
+  if (std::exchange(is_mute_unconfirmed_, false)) PlayOrDeferPrompt(VoicePrompt::kMuted);
+}
+
+void TelephoneControls::PlayOrDeferPrompt(VoicePrompt prompt) {
+  if (!is_audible_) deferred_prompt_ = prompt;
+  PlayPrompt(prompt);
+}
+
+KeypadState TelephoneControls::GetKeypadState() const {
+  return {record_.is_self_muted, record_.is_camera_off,
+          star_time_ && scheduler_.GetNow() - *star_time_ <= kMaxKeyInterval};
+}
+
+bool TelephoneControls::SetKeypadState(const KeypadState& state) {
+  star_time_ = state.has_star ? std::optional(scheduler_.GetNow()) : std::nullopt;
+  const std::pair previous_state(record_.is_self_muted, record_.is_camera_off);
+  const bool is_muted = state.is_self_muted || !IsAllowed(access_, SourceKind::kMicrophone);
+  if (is_muted != record_.is_self_muted) SetSelfMuted(is_muted);
+  record_.is_camera_off = state.is_camera_off || !IsAllowed(access_, SourceKind::kCamera);
+  return previous_state != std::pair(record_.is_self_muted, record_.is_camera_off);
 }
 
 }  // namespace ronde

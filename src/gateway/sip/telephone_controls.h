@@ -26,18 +26,27 @@ class TelephoneControls {
   void HandleHostUnmute();
   // Returns true if `record` has changed.
   bool HandleKey(char key, bool is_muted_by_host);
+  KeypadState GetKeypadState() const;
+  // Continues from the room's previous owner. Returns true if `record` has changed.
+  bool SetKeypadState(const KeypadState& state);
+  // Call once a takeover would keep the changes of the two methods above. Only then is a mute announced.
+  void ConfirmMute();
 
  private:
   // Interrupts the current prompt.
   void RestartPrompts();
   void PlayPrompt(VoicePrompt prompt);
+  void PlayOrDeferPrompt(VoicePrompt prompt);
   void PlayNextAnnouncement();
+  void SetSelfMuted(bool is_muted);
 
   Scheduler& scheduler_;
   RoomRecord& record_;
   PromptPlayer& prompts_;
   std::optional<Timestamp> star_time_;
   bool is_audible_ = false;
+  bool is_mute_unconfirmed_ = false;
+  std::optional<VoicePrompt> deferred_prompt_;  // Played once the caller receives audio.
   ParticipantAccess access_;
   std::set<VoicePrompt> announcements_;
   std::set<VoicePrompt> heard_announcements_;

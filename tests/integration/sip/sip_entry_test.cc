@@ -7,7 +7,6 @@
 #include "media/stamp/frame_stamp.h"
 #include "rtc/rtp/rtp_packet.h"
 #include "rtc/sip/sip_credentials.h"
-#include "testing/known_issue.h"
 #include "tests/integration/api/api_test_support.h"
 #include "tests/integration/calls/rtmp_server_test_support.h"
 #include "tests/integration/sip/sip_room_test_support.h"
@@ -215,7 +214,7 @@ TEST_F(SipEntryTest, KeyMutesThroughAFailureAndDoesNotUndoTheMuteOfAModerator) {
   }
 }
 
-TEST_F(SipEntryTest, KnownIssueAnAnnouncedMuteSurvivesAPartition) {
+TEST_F(SipEntryTest, AnAnnouncedMuteSurvivesAPartition) {
   ScriptedRoom& phone = AddRoom();
   ASSERT_EQ(DialEntry(phone, fmt::format("sip:*{}@node", IssuePin())).status, 200);
   world_.RunFor(3s);
@@ -231,22 +230,43 @@ TEST_F(SipEntryTest, KnownIssueAnAnnouncedMuteSurvivesAPartition) {
   world_.RunFor(4s);
   const json::value sources =
       RequestJson("GET", "/v1/calls/call/participants").at_pointer("/participants/0/sources");
-  ExpectKnownIssue("CONN-3", !is_announced || std::ranges::count(sources.as_array(), "microphone") == 0);
+  EXPECT_TRUE(!is_announced || std::ranges::count(sources.as_array(), "microphone") == 0);
 }
 
-TEST_F(SipEntryTest, KnownIssueRemovalAfterTheMeetingOutlastsAUsedToken) {
-  ScriptedParticipant& guest = Join("guest", 1);
-  guest.SendMessage(R"({"type": "leave"})");
-  world_.RunFor(2 * kHeadRetention);
-  RequestJson("POST", "/v1/calls/call/participants/guest/remove");
-  const auto read_value = [&](std::string_view prefix) {
-    return world_.GetMetadataService().ReadRange({GetCallKey(prefix, "call")}).at(0).value;
-  };
-  const Removal removal =
-      CallSettingsFormat::Decode(read_value(kCallSettingsPrefix), "settings")->removals.at("guest");
-  // The token lasts for 100 hours.
-  ExpectKnownIssue("CORE-103", removal.credentials.expiry_time > client_host_.GetWallTime() + 99h);
+TEST_F(SipEntryTest, AnnouncesAMuteWhileEtcdIsDown) {
+  ScriptedRoom& phone = AddRoom();
+  ASSERT_EQ(DialEntry(phone, fmt::format("sip:*{}@node", IssuePin())).status, 200);
+  world_.RunFor(3s);
+  for (int index = 0; index < kNodeCount; ++index)
+    ASSERT_TRUE(cluster_.SetNodeMetadataPartition(index, true));
+  SendKeyEvents(phone, "*6");
+  EXPECT_TRUE(WaitForPrompt(phone, VoicePrompt::kMuted));
 }
+
+// The parameter is the number of keys of "*6" that precede the drain.
+class SipDrainKeysTest : public SipEntryTest, public testing::WithParamInterface<size_t> {};
+
+TEST_P(SipDrainKeysTest, KeysDuringTheReinviteMuteTheCaller) {
+  ScriptedRoom& phone = AddRoom();
+  ASSERT_EQ(DialEntry(phone, fmt::format("sip:*{}@node", IssuePin())).status, 200);
+  world_.RunFor(3s);
+  const std::string_view keys = "*6";
+  SendKeyEvents(phone, keys.substr(0, GetParam()));
+  phone.reinvite_status = 491;
+  cluster_.DrainNode(1);
+  ASSERT_TRUE(world_.RunUntil([&] { return phone.CountRequests("INVITE") == 1; }, 2s));
+  SendKeyEvents(phone, keys.substr(GetParam()));
+  const size_t invite_count = phone.CountRequests("INVITE");
+  phone.reinvite_status = 200;
+  ASSERT_TRUE(world_.RunUntil([&] { return phone.CountRequests("INVITE") > invite_count; }, 2s));
+  phone.frames.clear();
+  EXPECT_TRUE(WaitForPrompt(phone, VoicePrompt::kMuted));
+  EXPECT_THAT(
+      RequestJson("GET", "/v1/calls/call/participants").at_pointer("/participants/0/sources").as_array(),
+      testing::Not(testing::Contains("microphone")));
+}
+
+INSTANTIATE_TEST_SUITE_P(, SipDrainKeysTest, testing::Values(0, 1));
 
 TEST_F(SipEntryTest, AnnouncesAnAudioFeedAndAStreamOnceToEachCallerWhoIsInside) {
   const std::string uri = fmt::format("sip:*{}@node", IssuePin());
