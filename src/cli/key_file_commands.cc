@@ -124,6 +124,7 @@ struct ScopedKeyOptions {
   std::string name;
   std::optional<std::string> tenant;
   std::vector<std::string> scope_names;
+  bool keeps_issued = false;
 };
 
 // Only the secret goes to stdout.
@@ -135,6 +136,14 @@ Result<int> AddKey(const ScopedKeyOptions& options) {
       EditKeyFile(options.path, [&](ClusterKeys& keys) { return AddScopedKey(keys, key); }, stderr);
   if (exit_code) fmt::print("{}\n", key.secret);
   return exit_code;
+}
+
+Status RemoveKey(const ScopedKeyOptions& options, ScopedKeys& keys) {
+  const ScopedKey* key = keys.FindByName(options.name);
+  if (key == nullptr || !options.keeps_issued) return keys.RemoveKey(options.name);
+  ScopedKey issuer{key->name, key->secret, key->tenant};
+  const Status status = keys.RemoveKey(options.name);
+  return status ? keys.AddKey(std::move(issuer)) : status;
 }
 
 Result<int> ListKeys(const std::string& path) {
@@ -164,12 +173,16 @@ void AddScopedKeySubcommands(CLI::App& config) {
       });
   SetCommandHandler(add, [options] { return AddKey(*options); });
 
-  CLI::App& remove = *config.add_subcommand("remove-key", "Remove a scoped key");
+  CLI::App& remove = *config.add_subcommand(
+      "remove-key",
+      "Remove a scoped key, and revoke the PINs, SIP credentials and playback links that it has issued");
   remove.add_option("file", options->path, "The key file to change")->required();
   remove.add_option("name", options->name, "The key's name")->required();
+  remove.add_flag("--keep-issued", options->keeps_issued,
+                  "For a rotation: leave the key without scopes, so that what it has issued stays valid");
   SetCommandHandler(remove, [options] {
     return EditKeyFile(options->path,
-                       [&](ClusterKeys& keys) { return keys.scoped_keys.RemoveKey(options->name); });
+                       [&](ClusterKeys& keys) { return RemoveKey(*options, keys.scoped_keys); });
   });
 
   CLI::App& list = *config.add_subcommand("list-keys", "List the scoped keys, without their secrets");

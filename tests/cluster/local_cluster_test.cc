@@ -157,6 +157,8 @@ TEST_F(LocalClusterTest, AddsAndRemovesAScopedKeyWithoutARestart) {
   EXPECT_TRUE(WaitUntil([&] { return get_status("/metrics") == 200; }));
   EXPECT_EQ(get_status("/v1/recordings"), 403);
 
+  RunCommand({"config", "remove-key", "--keep-issued", key_file, "prometheus"});
+  EXPECT_TRUE(WaitUntil([&] { return get_status("/metrics") == 403; }));
   RunCommand({"config", "remove-key", key_file, "prometheus"});
   EXPECT_TRUE(WaitUntil([&] { return get_status("/metrics") == 401; }));
 }

@@ -66,6 +66,7 @@ void ReadScopedKey(TomlReader& table, ClusterKeys& keys) {
   ScopedKey key{table.ReadString("name"), table.ReadString("secret"), table.ReadString("tenant", "")};
   // An empty value, as from a template's unset variable, must not give the key every tenant's calls.
   if (table.HasKey("tenant") && key.tenant.empty()) table.ReportError("tenant", "expected a name");
+  if (!table.HasKey("scopes")) table.ReportError("scopes", "expected at least one scope");
   const Result<std::set<Scope>> scopes = ParseScopes(table.ReadStrings("scopes"));
   if (!scopes) return table.ReportError("scopes", scopes.GetError().message);
   key.scopes = *scopes;

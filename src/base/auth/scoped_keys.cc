@@ -32,7 +32,6 @@ Status ValidateKey(const ScopedKey& key) {
     return MakeKeyError(
         key, fmt::format("the secret must have at least {} ASCII characters, and no space", kMinSecretSize));
   }
-  if (key.scopes.empty()) return MakeKeyError(key, "it needs at least one scope");
   if (key.tenant.empty()) return kOk;
   if (const Status status = ValidateTenant(key.tenant); !status)
     return MakeKeyError(key, status.GetError().message);
@@ -70,12 +69,18 @@ std::vector<std::string_view> ListScopeNames(const ScopedKey& key) {
   return names;
 }
 
+uint32_t ComputeIssuerId(const ScopedKey& key) {
+  return std::max(1U,
+                  LoadBigEndian<uint32_t>(ComputeHmacSha256(AsBytes("issuer"), AsBytes(key.secret)).data()));
+}
+
 Status ScopedKeys::AddKey(ScopedKey key) {
   if (Status status = ValidateKey(key); !status) return status;
   if (keys_by_name_.contains(key.name)) return MakeKeyError(key, "another key has that name");
   const auto [entry, is_inserted] =
       names_by_secret_digest_.emplace(ComputeSecretDigest(key.secret), key.name);
   if (!is_inserted) return MakeKeyError(key, fmt::format("the key {:?} has the same secret", entry->second));
+  issuer_ids_.insert(ComputeIssuerId(key));
   keys_by_name_.emplace(entry->second, std::move(key));
   return kOk;
 }
@@ -84,6 +89,7 @@ Status ScopedKeys::RemoveKey(const std::string& name) {
   const auto key = keys_by_name_.extract(name);
   if (!key) return Error{ErrorCode::kNotFound, fmt::format("there is no key with name={:?}", name)};
   names_by_secret_digest_.erase(ComputeSecretDigest(key.mapped().secret));
+  issuer_ids_.erase(issuer_ids_.find(ComputeIssuerId(key.mapped())));
   return kOk;
 }
 

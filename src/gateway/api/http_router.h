@@ -25,6 +25,7 @@ struct ApiRequest {
   // Of the caller's key. Empty if the key covers all calls. See route_permissions.h.
   std::string tenant;
   uint64_t request_id = 0;  // See `HttpRequest`.
+  uint32_t issuer_id = 0;   // Of the caller's key. See `ComputeIssuerId`.
 
   // Fails with kInvalidArgument unless the body is a JSON object.
   Result<boost::json::object> ParseJsonBody() const;

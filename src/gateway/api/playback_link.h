@@ -1,7 +1,7 @@
 #pragma once
 
-// A playback link's token is "<expiry in Unix seconds>.<HMAC-SHA256 in hexadecimal>". It is in the path, so
-// that the relative URIs of a playlist carry it too.
+// A playback link's token is "<expiry in Unix seconds>[k<issuer ID>].<HMAC-SHA256 in hexadecimal>". It is in
+// the path, so that the relative URIs of a playlist carry it too.
 
 #include "base/crypto/key_ring.h"
 #include "base/result.h"
@@ -9,8 +9,9 @@
 
 namespace ronde {
 
-// `expiry_time` is a whole second.
-std::string CreatePlaybackToken(const RecordingId& recording_id, WallTime expiry_time, const KeyRing& key);
+// `expiry_time` is a whole second. See `ComputeIssuerId` for `issuer_id`.
+std::string CreatePlaybackToken(const RecordingId& recording_id, WallTime expiry_time, const KeyRing& key,
+                                uint32_t issuer_id = 0);
 Status VerifyPlaybackToken(std::string_view token, const RecordingId& recording_id, WallTime now,
                            const KeyRing& key);
 

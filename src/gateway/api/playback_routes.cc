@@ -339,7 +339,8 @@ void CreateLink(const PlaybackContext& context, const ApiRequest& request, const
   const WallTime expiry_time =
       std::chrono::ceil<std::chrono::seconds>(context.scheduler.GetWallTime() + *lifetime);
   const std::string path =
-      fmt::format("/v1/playback/{}/{}/live.m3u8", id, CreatePlaybackToken(id, expiry_time, context.link_key));
+      fmt::format("/v1/playback/{}/{}/live.m3u8", id,
+                  CreatePlaybackToken(id, expiry_time, context.link_key, request.issuer_id));
   const boost::json::object link = {
       {"url", context.public_url + path}, {"path", path}, {"expires_at_us", ToMicroseconds(expiry_time)}};
   context.service.CheckExistence(id, [link, responder](const Status& status) {

@@ -112,6 +112,7 @@ Status AuthorizeRequest(const ScopedKey& key, std::string_view route, ApiRequest
   if (permission == nullptr) return refuse("the api_key");
   if (!key.scopes.contains(permission->scope))
     return refuse(fmt::format("scope={}", GetName(permission->scope)));
+  request.issuer_id = ComputeIssuerId(key);
   if (key.tenant.empty()) return kOk;
   request.tenant = key.tenant;
   switch (permission->tenant_rule) {

@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "base/auth/scoped_keys.h"
 #include "base/crypto/hmac.h"
 #include "base/crypto/secure_random.h"
 #include "base/record_format.h"
@@ -28,8 +29,13 @@ struct ShortPinRecord {
   WallTime expiry_time;
   Bytes seed;                // Of an answer.
   Role role = Role::kGuest;  // Of a PIN.
+  uint32_t issuer_id = 0;
 
-  RONDE_SERIALIZE(call_id, expiry_time, seed, role)
+  // The sweep must not use this: a node's key file can lack a key that was just added.
+  bool IsValid(WallTime now, const KeyRing& token_key) const {
+    return expiry_time > now && !IsIssuerRemoved(issuer_id, token_key.GetScopedKeys());
+  }
+  RONDE_SERIALIZE(call_id, expiry_time, seed, role, issuer_id)
 };
 using ShortPinFormat = RecordFormat<ShortPinRecord, 1>;
 
@@ -104,12 +110,14 @@ void ShortPinStore::StorePin(const PinRequest& request, WallTime expiry_time, in
   const std::string pin = DerivePin(seed, request.digit_count, current_key);
   const std::string key = ComputeKey(pin, current_key);
   MetadataTransaction transaction{
-      .writes = {{key, ShortPinFormat::Encode({request.call_id, expiry_time, {}, request.role})}},
+      .writes = {{key, ShortPinFormat::Encode(
+                           {request.call_id, expiry_time, {}, request.role, request.issuer_id})}},
       .reads = {{std::string(kShortPinPrefix), true, key, kSweptKeyCount},
                 {std::string(kShortPinPrefix), true, "", kSweptKeyCount}}};
   if (!request.idempotency_key.empty())
-    transaction.writes.push_back({ComputeRequestKey(request, current_key),
-                                  ShortPinFormat::Encode({request.call_id, expiry_time, seed})});
+    transaction.writes.push_back(
+        {ComputeRequestKey(request, current_key),
+         ShortPinFormat::Encode({request.call_id, expiry_time, seed, Role::kGuest, request.issuer_id})});
   std::map<std::string, std::string> token_keys_by_request_key;
   for (const std::string& token_key : token_key_.GetAcceptedKeys()) {
     transaction.conditions.push_back({ComputeKey(pin, token_key)});
@@ -133,7 +141,7 @@ void ShortPinStore::StorePin(const PinRequest& request, WallTime expiry_time, in
           const MetadataEntry& entry = entries.front();
           const Result<ShortPinRecord> record = ShortPinFormat::Decode(entry.value, entry.key);
           if (!record) return callback(record.GetError());
-          if (record->expiry_time > scheduler_.GetWallTime()) {
+          if (record->IsValid(scheduler_.GetWallTime(), token_key_)) {
             const IssuedPin issued{
                 DerivePin(record->seed, request.digit_count, token_keys_by_request_key.at(entry.key)),
                 record->expiry_time};
@@ -230,7 +238,7 @@ Result<ShortPinStore::StoredPin> ShortPinStore::DecodePin(std::span<const std::v
     const MetadataEntry& entry = entries.front();
     const Result<ShortPinRecord> record = ShortPinFormat::Decode(entry.value, entry.key);
     if (!record) return record.GetError();
-    if (record->expiry_time > scheduler_.GetWallTime() &&
+    if (record->IsValid(scheduler_.GetWallTime(), token_key_) &&
         record->call_id.starts_with(GetTenantPrefix(tenant)))
       return StoredPin{entry, *record, std::max(entry.revision, confirmation_revision) < min_revision_};
   }

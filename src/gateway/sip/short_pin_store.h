@@ -25,6 +25,7 @@ struct PinRequest {
   // Requests that are equal in all fields get the same PIN until it expires, unless this is empty.
   std::string idempotency_key;
   Role role = Role::kGuest;  // Not serialized, so that the requests of release 0.2 keep their keys.
+  uint32_t issuer_id = 0;    // Likewise. The PIN expires with the removal of that key.
 
   RONDE_SERIALIZE(call_id, digit_count, lifetime, idempotency_key)
 };

@@ -110,7 +110,7 @@ void AddSipRoutes(HttpRouter& router, Scheduler& scheduler, ShortPinStore& pin_s
                     const JoinClaims& claims = request->claims;
                     pin_store.IssuePin(
                         {claims.call_id, static_cast<size_t>(request->digit_count), request->lifetime_s * 1s,
-                         request->idempotency_key, request->role},
+                         request->idempotency_key, request->role, api_request.issuer_id},
                         claims.expiry_time,
                         [call_id = claims.call_id, responder = std::move(responder)](
                             const Result<IssuedPin>& pin) { responder(MakePinResponse(call_id, pin)); });
@@ -132,7 +132,8 @@ void AddSipRoutes(HttpRouter& router, Scheduler& scheduler, ShortPinStore& pin_s
         const Result<SecretRequest> request =
             ParseRequest(api_request, /*is_pin=*/false, GetExternalTime(scheduler));
         const Result<SipCredentials> credentials =
-            request ? CreateSipCredentials(request->claims, token_key.GetCurrentKey()) : request.GetError();
+            request ? CreateSipCredentials(request->claims, token_key.GetCurrentKey(), api_request.issuer_id)
+                    : request.GetError();
         if (!credentials) return responder(MakeErrorResponse(credentials.GetError()));
         responder(
             MakeJsonResponse({{"call_id", request->claims.call_id},

@@ -95,10 +95,15 @@ JoinClaims ParseUsername(std::string_view username, const CallId& call_id) {
                     .identity = std::string(identity),
                     .layout = options.find('s') == std::string_view::npos ? "grid" : "speaker",
                     .expiry_time = WallTime(ParseSdpInteger<uint32_t>(expiry).value_or(0) * 1s)};
-  const auto [node_text, issue_text] = SplitSdpPair(SplitSdpPair(options, "n").second, "i");
+  const auto [node_text, issue_text] =
+      SplitSdpPair(SplitSdpPair(SplitSdpPair(options, "k").first, "n").second, "i");
   if (const auto node_id = ParseSdpInteger<uint32_t>(node_text)) claims.encoder_node = NodeId{*node_id};
   if (const auto seconds = ParseSdpInteger<uint32_t>(issue_text)) claims.issue_time = WallTime(*seconds * 1s);
   return claims;
+}
+
+uint32_t ParseIssuerId(std::string_view username) {
+  return ParseSdpInteger<uint32_t>(SplitSdpPair(SplitSdpPair(username, ".").first, "k").second).value_or(0);
 }
 
 bool IsRevoked(std::optional<WallTime> issue_time, std::string_view key, const TokenCutoff* cutoff) {
@@ -140,13 +145,16 @@ Result<JoinClaims> VerifyDigest(const CallId& call_id, DigestParameters digest, 
   if (IsRevoked(claims.issue_time, *signing_key, cutoff))
     return Error{ErrorCode::kPermissionDenied,
                  "a restore of etcd has revoked the credentials: issue new ones"};
+  if (IsIssuerRemoved(ParseIssuerId(digest["username"]), token_key.GetScopedKeys()))
+    return Error{ErrorCode::kPermissionDenied, "the key that has issued the credentials was removed"};
   claims.call_id = call_id;
   return claims;
 }
 
 }  // namespace
 
-Result<SipCredentials> CreateSipCredentials(const JoinClaims& claims, std::string_view token_key) {
+Result<SipCredentials> CreateSipCredentials(const JoinClaims& claims, std::string_view token_key,
+                                            uint32_t issuer_id) {
   if (!ValidateCallId(claims.identity)) {
     return Error{
         ErrorCode::kInvalidArgument,
@@ -155,6 +163,7 @@ Result<SipCredentials> CreateSipCredentials(const JoinClaims& claims, std::strin
   }
   std::string suffix = claims.encoder_node ? fmt::to_string(ToInteger(*claims.encoder_node)) : "";
   if (claims.issue_time) suffix += fmt::format("i{}", GetUnixSeconds(*claims.issue_time));
+  if (issuer_id != 0) suffix += fmt::format("k{}", issuer_id);
   const std::string username =
       fmt::format("{}{}{}{}.{}", std::min<int64_t>(GetUnixSeconds(claims.expiry_time), UINT32_MAX),
                   claims.call_id == kAnyCallId ? "a" : "", claims.layout == "speaker" ? "s" : "",

@@ -19,11 +19,13 @@ struct SipCredentials {
 
 // The username carries the claims, other than the call ID and the name:
 //
-//   <expiry time>[a][s][n[<encoder node>][i<issue time>]].<identity>      a: any call; s: speaker layout
+//   <expiry time>[a][s][n[<encoder node>][i<issue time>][k<issuer ID>]].<identity>
+//   a: any call; s: speaker layout
 //
 // Times are in Unix seconds. Release 0.3.0 ignores what it cannot parse after the "n".
 // Fails unless the identity has only the characters of a call ID.
-Result<SipCredentials> CreateSipCredentials(const JoinClaims& claims, std::string_view token_key);
+Result<SipCredentials> CreateSipCredentials(const JoinClaims& claims, std::string_view token_key,
+                                            uint32_t issuer_id = 0);
 
 // Returns 16 digits, which are valid until the end of the UTC day of `expiry_time`.
 std::string CreateSipPin(const CallId& call_id, WallTime expiry_time, std::string_view token_key);
