@@ -11,3 +11,16 @@ A session that has followed a move has a new join time even after a resume. It t
 What remains: a late join that a host moves on continues a recording that still waits for another lost participant, provided that no newcomer has entered.
 
 **Test.** `BreakoutMeetingTest.IsNotContinuedByALateJoinThatIsForwarded`, `DoesNotCoverANewcomerWhoFollowsALateJoin` and `IsContinuedByAReloadAndByItsResume`.
+
+## HOSTING-2b and 2c: the origin of a session
+
+Both remainders were reproduced, and had one cause: the join time says nothing about a session that has followed a move or has replaced another. A late join that was moved on or recalled continued the meeting, and a room's redial did not.
+
+**Fix.** A session has an origin, the time of its join with a token. A follower carries it, and a reload within 10 s or a redial after a node's failure inherits it. The poll and the return to the main call both compare the origin. The exception for late followers is gone.
+
+**Cost.** One appended field in a moved participant and in its session.
+
+**Open.** A room with a PIN redials into the main call under a new identity, and the main call does not know that the room of the breakout has lost its node: `BreakoutRedialTest.KnownIssueRoomWithAPinContinuesTheMeeting`.
+Accepting any caller with the hash of a moved room would record a later meeting of the same room, so that needs the poll to report such rooms. It was not built.
+
+**Tests.** `BreakoutMeetingTest.IsNotContinuedByALateJoinThatIsMovedOn` and `...ThatIsRecalled`, `BreakoutRedialTest.RoomWithCredentialsContinuesTheMeeting`. The reload during a partition has only a unit test: the nodes of one cell route around a broken link, so my first test passed without the fix.

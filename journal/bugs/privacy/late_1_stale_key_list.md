@@ -6,4 +6,4 @@ Found by a model tester who reviewed the fix of ADMIN-5, on real processes. A re
 
 **Fix.** The node lists its keys when it writes the marker. For a scoped key, an `iat` alone decides, which also covers an outdated key file. A rotated `token_key` still outweighs `iat`, as 0.3.0 documents.
 
-**Test.** `ScopedKeyTest.KeyFromAfterTheCutoffNeedsNoIssueTime` covers the second rule. The first has no test of its own.
+**Test.** `ScopedKeyTest.KeyFromAfterTheCutoffNeedsNoIssueTime` covers the second rule. `CredentialRevocationTest.RestoreRevokesTheTokensOfAKeyThatWasAddedWhileTheNodesWaited` covers the first, and fails with a list that is copied at the start.

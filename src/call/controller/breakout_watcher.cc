@@ -29,8 +29,7 @@ BreakoutPresence DescribeBreakout(const BreakoutPresenceRequest& request, const 
       const std::optional<Timestamp> loss_time = presence.GetPresence(session->id).loss_time;
       // Without a report, a connected session has just joined, and a lost one is inherited.
       const WallTime join_time = presence.FindJoinTime(session->id).value_or(loss_time ? WallTime() : now);
-      const bool is_follower = session->join_sequence && session->join_sequence->IsFollower();
-      if (join_time > request.max_join_time && !(is_follower && request.accepts_late_followers)) continue;
+      if (session->origin_time.value_or(join_time) > request.max_join_time) continue;
       response.has_connected_participant |= !loss_time;
       if (loss_time)
         response.loss_age =
@@ -38,6 +37,29 @@ BreakoutPresence DescribeBreakout(const BreakoutPresenceRequest& request, const 
     }
   }
   return response;
+}
+
+bool IsPromptRejoin(const ControllerContext& context, const CallRecord& record,
+                    const PresenceTracker& presence, const std::string& identity) {
+  const SessionRecord* session = record.FindSession(identity);
+  if (session == nullptr || !session->origin_time) return false;
+  // A room cannot resume by itself, so its next call replaces the resume that a failed node has prevented.
+  const bool is_redial =
+      session->dialog && (session->dialog->term > 0 || context.membership.IsRevoked(session->dialog->owner));
+  WallTime loss_time;
+  if (session->timeout) {
+    loss_time = session->timeout->loss_time;
+  } else {
+    const PresenceTracker::Presence state = presence.GetPresence(session->id);
+    if (!state.loss_time) return true;
+    // A node that has just started may follow an outage of any length.
+    const bool is_takeover_prompt = presence.GetTakeoverTime() - context.start_time >= kRejoinTimeout;
+    loss_time = state.is_inherited && !(is_redial && is_takeover_prompt)
+                    ? record.head.presence_time
+                    : presence.ToWallTime(*state.loss_time);
+  }
+  return std::chrono::abs(context.scheduler.GetWallTime() - loss_time) <=
+         (is_redial ? kResumeTimeout : kRejoinTimeout);
 }
 
 BreakoutWatcher::BreakoutWatcher(const ControllerContext& context, const CallId& call_id,
@@ -54,8 +76,7 @@ BreakoutWatcher::IdentitiesByCall BreakoutWatcher::ListMovedIdentities(const Cal
   return identities;
 }
 
-void BreakoutWatcher::RunMaintenance(IdentitiesByCall identities, WallTime max_join_time,
-                                     bool accepts_late_followers) {
+void BreakoutWatcher::RunMaintenance(IdentitiesByCall identities, WallTime max_join_time) {
   if (tasks_.GetTaskCount() > 0) return;
   const Timestamp now = context_.scheduler.GetNow();
   if (identities.empty()) {
@@ -65,18 +86,14 @@ void BreakoutWatcher::RunMaintenance(IdentitiesByCall identities, WallTime max_j
   }
   if (poll_time_ && now - *poll_time_ < kPollInterval) return;
   if (!std::exchange(poll_time_, now)) silence_time_ = now;
-  // During an outage of etcd, the meeting's last leave does not include this presence.
-  if (presence_time_) max_join_time = std::max(max_join_time, *presence_time_ + kRejoinTimeout);
-  tasks_.AddTask(
-      PollBreakouts(std::move(identities), max_join_time, accepts_late_followers), [this](bool is_complete) {
-        if (is_complete) answered_poll_time_ = poll_time_;
-        silence_time_ = is_complete ? std::nullopt : std::optional(silence_time_.value_or(*poll_time_));
-        on_changed_();
-      });
+  tasks_.AddTask(PollBreakouts(std::move(identities), max_join_time), [this](bool is_complete) {
+    if (is_complete) answered_poll_time_ = poll_time_;
+    silence_time_ = is_complete ? std::nullopt : std::optional(silence_time_.value_or(*poll_time_));
+    on_changed_();
+  });
 }
 
-Task<bool> BreakoutWatcher::PollBreakouts(IdentitiesByCall identities, WallTime max_join_time,
-                                          bool accepts_late_followers) {
+Task<bool> BreakoutWatcher::PollBreakouts(IdentitiesByCall identities, WallTime max_join_time) {
   using Answer = std::pair<CallId, Result<BreakoutPresence>>;
   const Membership& membership = context_.membership;
   std::set<std::pair<CallId, std::string>> visited;
@@ -89,8 +106,7 @@ Task<bool> BreakoutWatcher::PollBreakouts(IdentitiesByCall identities, WallTime 
     for (auto& [call_id, call_identities] : std::exchange(identities, {})) {
       const NodeId node_id = FindCallController(membership, call_id).id;
       context_.messenger.Call(
-          node_id,
-          BreakoutPresenceRequest{call_id, std::move(call_identities), max_join_time, accepts_late_followers},
+          node_id, BreakoutPresenceRequest{call_id, std::move(call_identities), max_join_time},
           BreakoutPresenceRequest::kTimeout + 2 * membership.GetRoundTrip(node_id),
           [breakout_id = call_id,
            callback = answers.CreateCallback()](Result<BreakoutPresence> response) mutable {

@@ -27,17 +27,19 @@ struct BreakoutPresenceRequest {
 
   CallId call_id;
   std::set<std::string> identities;
-  // A session that has joined after this time belongs to a later meeting, and is not reported.
+  // A session that has its origin after this time belongs to a later meeting, and is not reported.
   WallTime max_join_time;
-  // Whether a session that has followed a move is reported whenever it has joined, like a resume.
-  bool accepts_late_followers = false;
 
-  RONDE_SERIALIZE(call_id, identities, max_join_time, accepts_late_followers)
+  RONDE_SERIALIZE(call_id, identities, max_join_time)
 };
 
 // Answers that request from the breakout's `record` and `presence`.
 BreakoutPresence DescribeBreakout(const BreakoutPresenceRequest& request, const CallRecord& record,
                                   const PresenceTracker& presence, WallTime now);
+
+// Whether a join of `identity` into the breakout with `record` continues that identity's previous session.
+bool IsPromptRejoin(const ControllerContext& context, const CallRecord& record,
+                    const PresenceTracker& presence, const std::string& identity);
 
 // Polls the breakouts of a main call each second for the participants that it has moved there.
 class BreakoutWatcher {
@@ -49,9 +51,9 @@ class BreakoutWatcher {
 
   // Returns the identities that moves before `end_sequence` have taken to breakouts.
   IdentitiesByCall ListMovedIdentities(const CallRecord& record, uint64_t end_sequence) const;
-  // Call a few times per second. Without identities, the polling stops. See BreakoutPresenceRequest for the
-  // other parameters.
-  void RunMaintenance(IdentitiesByCall identities, WallTime max_join_time, bool accepts_late_followers);
+  // Call a few times per second. Without identities, the polling stops. See BreakoutPresenceRequest for
+  // `max_join_time`.
+  void RunMaintenance(IdentitiesByCall identities, WallTime max_join_time);
 
   // When a participant was last known to be connected to a breakout.
   std::optional<WallTime> FindPresenceTime() const { return presence_time_; }
@@ -66,7 +68,7 @@ class BreakoutWatcher {
 
  private:
   // Follows the moves between breakouts. Returns false if one has not answered.
-  Task<bool> PollBreakouts(IdentitiesByCall identities, WallTime max_join_time, bool accepts_late_followers);
+  Task<bool> PollBreakouts(IdentitiesByCall identities, WallTime max_join_time);
 
   const ControllerContext& context_;
   const CallId& call_id_;

@@ -2,9 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
+#include "call/controller/breakout_link.h"
 #include "call/controller/resume_witness.h"
 #include "call/protocol/breakout_id.h"
 #include "call/protocol/control_plane_error.h"
+#include "call/state/apply_command.h"
 #include "call/state/waiting_session.h"
 
 // See base/io/task.h for why no temporary is part of a co_await expression.
@@ -43,19 +45,24 @@ bool IsUrgent(const CommandRequest::Action& action) {
 }
 
 // A session that a meeting has moved to a breakout continues that meeting when it returns, as a resume does.
-void AcceptReturn(const CallRecord& record, const Participant& participant, MeetingVerdict& verdict) {
+void AcceptReturn(const CallRecord& record, const Participant& participant,
+                  const RecordedMeeting& recorded_meeting, const StreamedMeeting& streamed_meeting,
+                  MeetingVerdict& verdict) {
   const auto entry = record.settings.moves.find(participant.identity);
   if (!participant.IsFollower() || entry == record.settings.moves.end() ||
       !IsBreakout(entry->second.destination))
     return;
   const uint64_t sequence = entry->second.sequence;
   const std::optional<RecordingIntent>& recording = record.head.recording;
-  if (recording && !recording->exclusion && recording->binding_sequence < sequence) verdict.absence.reset();
+  if (recording && !recording->exclusion && recording->binding_sequence < sequence &&
+      recorded_meeting.IsFromMeeting(record, participant))
+    verdict.absence.reset();
   const auto is_later_stream = [&](const auto& stream) {
     return stream.second.progress.IsStarted() && stream.second.sequence > sequence;
   };
   if (verdict.streams == MeetingVerdict::Streams::kEnd &&
-      std::ranges::none_of(record.live_streams, is_later_stream))
+      std::ranges::none_of(record.live_streams, is_later_stream) &&
+      streamed_meeting.IsFromMeeting(record, participant))
     verdict.streams = MeetingVerdict::Streams::kContinue;
 }
 
@@ -272,6 +279,25 @@ void CallCoordinator::HandleJoin(const JoinCallRequest& request, const Callback<
   if (request.microphone_time)
     speech_coverage_.HandleJoin(session.participant.edge_node, *request.microphone_time);
   const Timestamp deadline = request_time_ + request.timeout;
+  const Participant& participant = session.participant;
+  if (!IsBreakout(call_id_) || participant.move_number != 0 ||
+      participant.entry_right == EntryRight::kInvited)
+    return ProbeAndCommitJoin(session, deadline, callback);
+  // It has a token or a PIN of the breakout. A removal that follows the link reaches this call before its
+  // 200.
+  probed_join_ids_.insert(participant.id);
+  tasks_.AddTask(LinkBreakout(context_, call_id_, participant.identity, std::nullopt, deadline),
+                 [this, session, deadline, callback](const Result<CommandResult>& link) {
+                   const bool is_pending = !probed_join_ids_.extract(session.participant.id).empty();
+                   if (!link) return callback(link.GetError());
+                   if (link->eviction) return callback(JoinOutcome{.eviction = link->eviction});
+                   if (!is_pending) return callback(Error{ErrorCode::kUnavailable, "the join was cancelled"});
+                   ProbeAndCommitJoin(session, deadline, callback);
+                 });
+}
+
+void CallCoordinator::ProbeAndCommitJoin(const NewSession& session, Timestamp deadline,
+                                         const Callback<JoinOutcome>& callback) {
   const SessionRecord* predecessor =
       FindRecord() != nullptr ? FindRecord()->FindSession(session.participant.identity) : nullptr;
   if (predecessor == nullptr || predecessor->id == session.participant.id ||
@@ -296,7 +322,9 @@ void CallCoordinator::CommitJoin(const NewSession& session, Timestamp deadline,
       [this, join = JoinCall{session.participant, session.has_media, session.credentials, session.dialog,
                              session.required_permissions}](const CallRecord& record) {
         CallCommand command{.action = join, .verdict = JudgeEntry(record, join.participant.identity)};
-        AcceptReturn(record, join.participant, command.verdict);
+        AcceptReturn(record, join.participant, meeting_, streamed_meeting_, command.verdict);
+        command.verdict.is_prompt_rejoin =
+            IsPromptRejoin(context_, record, presence_, join.participant.identity);
         return command;
       };
   store_.AddRequest(
@@ -310,8 +338,7 @@ void CallCoordinator::CommitJoin(const NewSession& session, Timestamp deadline,
                                               : ParticipantAccess{.permissions = {}, .is_waiting = true};
          // This join has ended a stream. The edge repeats it.
          if (stored != nullptr && !access.is_waiting && live_streams_.HasOpenWriters())
-           return callback(
-               Error{ErrorCode::kUnavailable, "the live stream of the previous meeting is still connected"});
+           return callback(Error{ErrorCode::kUnavailable, std::string(kStreamedMeetingOverMessage)});
          callback(JoinOutcome{result->session_number, result->eviction,
                               stored != nullptr && stored->may_be_redial, access, result->forwarding});
        }});
@@ -361,6 +388,7 @@ void CallCoordinator::HandleCommand(const CommandRequest& request, std::optional
     return AddCommand(
         request, deadline, create_command,
         [this, change = *change, callback = std::move(callback)](Result<CommandResponse> response) {
+          if (!response && response.GetError().message == kStreamedMeetingOverMessage) EndStreamedMeeting();
           if (response) response->breakout_updates = ListNextUpdates(call_id_, *FindRecord(), change);
           callback(std::move(response));
         });
@@ -398,6 +426,16 @@ void CallCoordinator::HandleCommand(const CommandRequest& request, std::optional
   }
   recording_requests_.push_back({request, requester, request_time_, deadline, std::move(callback)});
   if (recording_requests_.size() == 1) StartRecordingRequest();
+}
+
+void CallCoordinator::EndStreamedMeeting() {
+  const auto create_command = [this](const CallRecord& record) {
+    const bool is_over =
+        streamed_meeting_.JudgeEntry(record, /*identity=*/{}) == MeetingVerdict::Streams::kEnd;
+    return is_over ? CallCommand{StopMeetingStreams()} : CallCommand{Barrier()};
+  };
+  store_.AddRequest({create_command, context_.scheduler.GetNow() + kCommitTimeout, [](const auto&) {},
+                     MetadataPriority::kUrgent});
 }
 
 void CallCoordinator::SecureCall(const Callback<std::monostate>& callback) {
@@ -504,7 +542,8 @@ Task<Status> CallCoordinator::PrepareStart(RecordingId recording_id, Timestamp d
 bool CallCoordinator::RunMaintenance() {
   monitor_.RunMaintenance();
   slots_.RunMaintenance();
-  const bool is_needed = on_changed_ || !store_.IsIdle() || !recording_requests_.empty();
+  const bool is_needed =
+      on_changed_ || !store_.IsIdle() || !recording_requests_.empty() || !probed_join_ids_.empty();
   const CallRecord* record = FindRecord();
   if (record == nullptr)
     return is_needed || is_woken_ || context_.scheduler.GetNow() - request_time_ < kUnreadCallTimeout;
@@ -522,7 +561,7 @@ bool CallCoordinator::RunMaintenance() {
   // The sweep finds a head that expires later.
   const bool expires_soon = record->head.sequence != 0 && record->GetSessions().empty() &&
                             !record->settings.expiry_time &&
-                            record->head.expiry_time <= context_.scheduler.GetWallTime() + kHeadRetention;
+                            store_.GetDeletionTime() <= context_.scheduler.GetWallTime() + kHeadRetention;
   return is_needed || has_due_work || has_pending_edges || expires_soon || !store_.IsSettled() ||
          record->head.IsActive() || store_.HasWriteExcess();
 }

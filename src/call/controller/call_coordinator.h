@@ -107,6 +107,10 @@ class CallCoordinator {
   void PrepareStop(Timestamp deadline);
   // An empty `identity` stands for one that has not been in the meeting.
   MeetingVerdict JudgeEntry(const CallRecord& record, const std::string& identity) const;
+  void ProbeAndCommitJoin(const NewSession& session, Timestamp deadline,
+                          const Callback<JoinOutcome>& callback);
+  // For an admission that follows the streamed meeting.
+  void EndStreamedMeeting();
   void CommitJoin(const NewSession& session, Timestamp deadline, const Callback<JoinOutcome>& callback);
   void HandleRecord(const CallChanges* changes);
   void HandleObservation();

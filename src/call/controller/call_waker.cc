@@ -4,6 +4,7 @@
 
 #include "call/protocol/controller_link.h"
 #include "call/state/call_keys.h"
+#include "call/state/head_retention.h"
 #include "cluster/membership/rendezvous_hash.h"
 
 namespace ronde {
@@ -21,10 +22,18 @@ constexpr int kSweepPageSize = 100;
 constexpr TimeDelta kSweepPageInterval = 100ms;
 constexpr TimeDelta kSweepInterval = 10min;
 
+// A head that stays for its credentials is also woken for a while after `expiry_time`, which clears its
+// settings and sessions.
+bool NeedsExpiry(const CallHead& head, const HomeClaimer* home_claimer, WallTime now) {
+  return GetHeadDeletionTime(head, home_claimer) <= now ||
+         (head.expiry_time <= now && now < head.expiry_time + 3 * kSweepInterval);
+}
+
 }  // namespace
 
-CallWaker::CallWaker(const ControllerContext& context)
+CallWaker::CallWaker(const ControllerContext& context, const HomeClaimer* home_claimer)
     : context_(context),
+      home_claimer_(home_claimer),
       membership_timer_(context.scheduler, [this] { HandleMembershipChange(); }),
       check_timer_(context.scheduler, [this] { CheckDueCalls(); }),
       membership_observer_(context.membership.AddObserver({.on_view_changed = [this] {
@@ -107,7 +116,7 @@ Task<bool> CallWaker::SweepHeads() {
     const std::vector<MetadataEntry>& entries = response->reads.at(0);
     for (const MetadataEntry& entry : entries) {
       const Result<CallHead> head = CallHeadFormat::Decode(entry.value, entry.key);
-      if (!head || head->expiry_time > context_.scheduler.GetWallTime()) continue;
+      if (!head || !NeedsExpiry(*head, home_claimer_, context_.scheduler.GetWallTime())) continue;
       const CallId call_id = entry.key.substr(kCallHeadPrefix.size());
       context_.messenger.Send(SelectController(context_.membership, call_id).id, WakeCallMessage{call_id});
     }

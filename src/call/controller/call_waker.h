@@ -8,6 +8,8 @@
 
 namespace ronde {
 
+class HomeClaimer;
+
 // Makes a call's controller read the call, and commit what is due.
 struct WakeCallMessage {
   static constexpr MessageType kType{"call.wake", PriorityChannel::kControl};
@@ -22,7 +24,8 @@ struct WakeCallMessage {
 // One node sweeps the heads for the calls whose settings and sessions have expired.
 class CallWaker {
  public:
-  explicit CallWaker(const ControllerContext& context);
+  // `home_claimer` is null in a single cell.
+  CallWaker(const ControllerContext& context, const HomeClaimer* home_claimer);
 
  private:
   struct ActiveCall {
@@ -37,6 +40,7 @@ class CallWaker {
   Task<bool> SweepHeads();
 
   const ControllerContext& context_;
+  const HomeClaimer* const home_claimer_;
   std::map<CallId, ActiveCall> calls_;
   std::set<std::pair<Timestamp, CallId>> check_times_;
   Timestamp next_batch_time_;

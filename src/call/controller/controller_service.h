@@ -82,7 +82,7 @@ class ControllerService {
   std::map<CallId, CallController> controllers_;
   // When this node gave each call up. If it gets one back before a successor has claimed it, nobody wakes it.
   std::map<CallId, Timestamp> release_times_;
-  CallWaker waker_{context_};
+  CallWaker waker_{context_, store_context_.home_claimer};
   CallPlacer placer_{context_};
   UnconfirmedEdgeTracker unconfirmed_edge_tracker_{context_};
   LostSpeechHandler lost_speech_handler_{context_, recording_service_.GetCatalog()};

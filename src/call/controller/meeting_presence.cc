@@ -8,13 +8,23 @@ namespace ronde {
 void MeetingPresence::RunMaintenance(const CallRecord& record, const std::optional<Meeting>& meeting) {
   const std::optional<Absence> absence =
       meeting && !record.settings.moves.empty() ? FindAbsence(record, *meeting) : std::nullopt;
-  if (!absence) return breakouts_.RunMaintenance({}, {}, /*accepts_late_followers=*/false);
-  // A new join in a breakout has the timeout of one in this call.
-  const WallTime max_join_time =
-      std::min(absence->empty_time, absence->max_join_time - kResumeGracePeriod) + kRejoinTimeout;
-  // A follower may be a late join that was moved on, so it cannot make a later meeting part of this one.
-  breakouts_.RunMaintenance(breakouts_.ListMovedIdentities(record, meeting->end_sequence), max_join_time,
-                            /*accepts_late_followers=*/meeting->end_sequence == UINT64_MAX);
+  if (!absence) return breakouts_.RunMaintenance({}, {});
+  breakouts_.RunMaintenance(breakouts_.ListMovedIdentities(record, meeting->end_sequence),
+                            GetMaxOriginTime(*absence));
+}
+
+// A new join in a breakout has the timeout of one in this call.
+WallTime MeetingPresence::GetMaxOriginTime(const Absence& absence) const {
+  const WallTime time = std::min(absence.empty_time, absence.max_join_time - kResumeGracePeriod);
+  // During an outage of etcd, the meeting's last leave does not include the presence in the breakouts.
+  return std::max(time, breakouts_.FindPresenceTime().value_or(time)) + kRejoinTimeout;
+}
+
+bool MeetingPresence::IsFromMeeting(const CallRecord& record, const Meeting& meeting,
+                                    const Participant& follower) const {
+  const std::optional<Absence> absence = FindAbsence(record, meeting);
+  // An edge of release 0.3.0 reports no origin.
+  return !absence || !follower.origin_time || *follower.origin_time <= GetMaxOriginTime(*absence);
 }
 
 std::optional<Absence> MeetingPresence::FindAbsence(const CallRecord& record, const Meeting& meeting) const {

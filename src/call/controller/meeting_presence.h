@@ -52,8 +52,12 @@ class MeetingPresence {
   bool AreBreakoutsKnownSince(const CallRecord& record, const Meeting& meeting, Timestamp time) const;
   // Whether a participant is connected to a breakout, or within the grace period of a loss or a move.
   bool IsInBreakouts(const CallRecord& record, Meeting meeting) const;
+  // Whether `follower`, which returns from a breakout, was present when the meeting still went on.
+  bool IsFromMeeting(const CallRecord& record, const Meeting& meeting, const Participant& follower) const;
 
  private:
+  WallTime GetMaxOriginTime(const Absence& absence) const;
+
   const ControllerContext& context_;
   const PresenceTracker& presence_;
   BreakoutWatcher breakouts_;

@@ -177,6 +177,11 @@ bool RecordedMeeting::CanJudgeStart(const CallRecord& record, Timestamp arrival_
          (!meeting || meeting_presence_.AreBreakoutsKnownSince(record, *meeting, arrival_time));
 }
 
+bool RecordedMeeting::IsFromMeeting(const CallRecord& record, const Participant& follower) const {
+  const std::optional<Meeting> meeting = FindMeeting(record);
+  return !meeting || meeting_presence_.IsFromMeeting(record, *meeting, follower);
+}
+
 void RecordedMeeting::ListContinuation(const CallRecord& record, std::vector<CallCommand>& commands) const {
   if (record.head.recording && HasContinued(*record.head.recording))
     return commands.push_back({ContinueRecording()});

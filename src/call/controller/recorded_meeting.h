@@ -41,6 +41,8 @@ class RecordedMeeting {
   // The first precedes the sessions' commands, and the second follows them.
   void ListContinuation(const CallRecord& record, std::vector<CallCommand>& commands) const;
   void ListTimeouts(const CallRecord& record, std::vector<CallCommand>& commands) const;
+  // See `MeetingPresence::IsFromMeeting`.
+  bool IsFromMeeting(const CallRecord& record, const Participant& follower) const;
 
  private:
   // The times of an absence on the monotonic clock.

@@ -54,6 +54,11 @@ bool StreamedMeeting::IsFromEarlierMeeting(const CallRecord& record, const Sessi
   return meeting && record.IsAdmitted(session) && !meeting->includes(session);
 }
 
+bool StreamedMeeting::IsFromMeeting(const CallRecord& record, const Participant& follower) const {
+  const std::optional<Meeting> meeting = FindMeeting(record);
+  return !meeting || meeting_presence_.IsFromMeeting(record, *meeting, follower);
+}
+
 void StreamedMeeting::ListContinuation(const CallRecord& record, std::vector<CallCommand>& commands) const {
   const std::optional<Meeting> meeting = FindMeeting(record);
   if (const auto leave = meeting ? meeting_presence_.FindProlongation(record, *meeting) : std::nullopt)

@@ -25,6 +25,8 @@ class StreamedMeeting {
   // The first precedes the sessions' commands, and the second follows them.
   void ListContinuation(const CallRecord& record, std::vector<CallCommand>& commands) const;
   void ListTimeouts(const CallRecord& record, std::vector<CallCommand>& commands) const;
+  // See `MeetingPresence::IsFromMeeting`.
+  bool IsFromMeeting(const CallRecord& record, const Participant& follower) const;
 
  private:
   // Returns nothing unless a stream has started.

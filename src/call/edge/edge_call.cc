@@ -513,6 +513,9 @@ void EdgeCall::HandleStateChange(const CallState& previous_state) {
                                  state.pinned_ids != previous_state.pinned_ids ||
                                  state.previous_speaker_rungs != previous_state.previous_speaker_rungs;
   const bool has_new_settings = state.settings_version != previous_state.settings_version;
+  // An admission may have waited for this state.
+  if (ToInteger(previous_state.settings_version) < GetSettings().exclusion_sequence)
+    settings_timer_.StartAfter({});
   if (has_new_settings || state.publishers != previous_state.publishers ||
       state.attendees != previous_state.attendees)
     BroadcastParticipantList();

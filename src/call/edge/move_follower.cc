@@ -33,6 +33,7 @@ MoveFollower::MoveFollower(const EdgeContext& context, Admission origin, const F
     participant.join_sequence = {
         previous.IsFollower() ? previous.client_id : ToInteger(participant.id) | JoinSequence::kFollowerBit,
         participant.generation};
+    participant.origin_time = participant.GetOriginTime();
   }
   participant.join_generation = participant.generation;
   participant.session_number = 0;

@@ -32,6 +32,14 @@ bool IsMicrophoneDisabled(const CallState& state, ParticipantId participant_id) 
   return state.version != 0 && state.audio_nodes.empty();
 }
 
+// The settings can overtake the state, in which the previous meeting is then still recorded.
+ParticipantAccess GetCurrentAccess(const EdgeCall& call, const Participant& participant, bool was_waiting) {
+  ParticipantAccess access = call.GetSettings().GetAccess(participant);
+  access.is_waiting |= was_waiting && call.GetState().recording_id &&
+                       ToInteger(call.GetState().settings_version) < call.GetSettings().exclusion_sequence;
+  return access;
+}
+
 }  // namespace
 
 ParticipantSession::ParticipantSession(const EdgeContext& context, EdgeCall& call, Participant participant,
@@ -69,7 +77,7 @@ void ParticipantSession::ReportQuality() {
 Status ParticipantSession::EnterCall(MediaConnection& connection, bool is_handover) {
   connection_ = &connection;
   muted_kinds_ = call_.GetSettings().GetMutedKinds(participant_.identity);
-  participant_access_ = call_.GetSettings().GetAccess(participant_);
+  participant_access_ = GetCurrentAccess(call_, participant_, participant_.has_joined_waiting);
   is_handover_pending_ = is_handover;
   if (is_handover) {
     // The previous connection still carries the speech.
@@ -425,7 +433,8 @@ void ParticipantSession::HandleSettingsChange() {
   const CallSettings& settings = call_.GetSettings();
   const std::set<SourceKind> previous_kinds =
       std::exchange(muted_kinds_, settings.GetMutedKinds(participant_.identity));
-  const ParticipantAccess previous = std::exchange(participant_access_, settings.GetAccess(participant_));
+  const ParticipantAccess previous = std::exchange(
+      participant_access_, GetCurrentAccess(call_, participant_, participant_access_.is_waiting));
   if (muted_kinds_ == previous_kinds && participant_access_ == previous) return;
   AnnounceSources();
   if (muted_kinds_ != previous_kinds) observer_.HandleMutedKinds(muted_kinds_);

@@ -29,9 +29,12 @@ struct BreakoutUpdate {
   uint64_t end_sequence = 0;
   // The path has reached `breakout_id` for the second time, and so ends there.
   bool is_last = false;
+  // It follows a BreakoutLink, and no move. `sequence` is then the version of the main call's settings.
+  bool is_linked = false;
+  bool is_removal = false;  // Only with `is_linked`.
 
   RONDE_SERIALIZE(identity, breakout_id, move_number, move_sequence, sequence, permissions, is_recall,
-                  is_readmission, end_sequence, is_last)
+                  is_readmission, end_sequence, is_last, is_linked, is_removal)
 };
 
 }  // namespace ronde

@@ -39,6 +39,15 @@ struct Removal {
   RONDE_SERIALIZE(sequence, credentials, used_pin_count)
 };
 
+// A breakout in which identities have rights that no move has given them.
+struct BreakoutLink {
+  uint64_t identity_filter = 0;  // A Bloom filter.
+  WallTime expiry_time;
+
+  bool operator==(const BreakoutLink&) const = default;
+  RONDE_SERIALIZE(identity_filter, expiry_time)
+};
+
 // What the server API has decided about one call. Only `ApplyCommand` changes it. The controller passes it on
 // to the edges, which check every participant against it, so no token needs revoking.
 struct CallSettings {
@@ -69,6 +78,9 @@ struct CallSettings {
   uint64_t main_end_sequence = 0;
   // In a main call: the breakouts that it has used, each with the time at which it forgets that one.
   std::map<CallId, WallTime> breakout_expiry_times;
+  std::map<CallId, BreakoutLink> breakout_links;  // In a main call.
+  // The `Exclusion::sequence` of the recording. An edge admits nobody while its state of the call is older.
+  uint64_t exclusion_sequence = 0;
   Bytes unknown_fields;
 
   // A participant without a session number counts as one who joins now.
@@ -86,7 +98,8 @@ struct CallSettings {
   bool operator==(const CallSettings&) const = default;
   RONDE_SERIALIZE(version, expiry_time, creation_time, end_time, min_session_number, removals,
                   min_session_numbers, muted_kinds_by_identity, layout, entry_policy, admission_sequence,
-                  overrides, moves, pinned_identities, main_end_sequence, breakout_expiry_times)
+                  overrides, moves, pinned_identities, main_end_sequence, breakout_expiry_times,
+                  breakout_links, exclusion_sequence)
 };
 
 }  // namespace ronde

@@ -75,7 +75,10 @@ struct Participant {
   bool has_joined_waiting = false;
   // A sequence number of this call if a move has brought it here, and otherwise zero. See `Move::number`.
   uint64_t move_number = 0;
+  // Of a follower: the `join_time` of its last join with a token or a PIN.
+  std::optional<WallTime> origin_time;
 
+  WallTime GetOriginTime() const { return origin_time.value_or(join_time); }
   // An edge joins for a session that was moved, and not for a join token.
   bool IsFollower() const { return join_sequence && join_sequence->IsFollower(); }
   bool IsResumed() const { return generation > join_generation; }
@@ -88,7 +91,7 @@ struct Participant {
   RONDE_SERIALIZE(id, generation, edge_node, identity, name, join_time, has_microphone, sources,
                   composite_layout, encoder_node_hint, needs_participant_list, is_unconfirmed, reserved_field,
                   is_dialling, join_generation, join_sequence, session_number, turn_time, permissions,
-                  entry_right, has_joined_waiting, move_number)
+                  entry_right, has_joined_waiting, move_number, origin_time)
 };
 
 // A call's speech is being passed to readers. See audio_feed_messages.h.

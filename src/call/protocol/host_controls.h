@@ -53,6 +53,8 @@ struct AccessOverride {
   std::optional<bool> is_waiting;
   std::optional<std::string> metadata;
   std::optional<MainCallUpdate> main_update;  // Only in a breakout.
+  // Only there: the `BreakoutUpdate::sequence` of the last update through a link.
+  std::optional<uint64_t> link_sequence;
 
   // Whether a join with this `Participant::move_number` begins a visit after that of `main_update`.
   bool IsLaterVisit(uint64_t move_number) const {
@@ -69,7 +71,7 @@ struct AccessOverride {
     if (IsLaterVisit(move_number)) main_update->mask = {};
   }
   bool operator==(const AccessOverride&) const = default;
-  RONDE_SERIALIZE(permissions, is_waiting, metadata, main_update)
+  RONDE_SERIALIZE(permissions, is_waiting, metadata, main_update, link_sequence)
 };
 
 // Applies to joins. No change of it ends a session.

@@ -15,6 +15,9 @@ inline constexpr size_t kMaxSettingsSize = 1 << 20;
 inline constexpr size_t kMaxHostControlSize = 256 << 10;
 // A repeat of a command is recognised for this long. The controller refuses a request that is older.
 inline constexpr TimeDelta kResultRetention = 10s;
+// Of the refusal of an admission, which can be repeated once the controller has stopped that stream.
+inline constexpr std::string_view kStreamedMeetingOverMessage =
+    "the live stream of the previous meeting is still connected";
 
 // The call's state machine. It is pure, and its cost does not depend on the number of sessions. A command
 // without an effect returns the head unchanged. If `spare_settings` has a value, that equals the record's

@@ -23,11 +23,6 @@ uint64_t GetFilterBit(const CallId& breakout_id) {
   return uint64_t{1} << ComputeHash(AsBytes(breakout_id)) % 64;
 }
 
-PermissionChange SelectRestrictions(const PermissionChange& change) {
-  const Permissions hidden{Permission::kHidden};
-  return {.added = change.added - (change.added - hidden), .removed = change.removed - hidden};
-}
-
 bool IsRestriction(const ChangeSettings& command) {
   if (command.action != kUpdateParticipant) return command.action == kRemove;
   return !SelectRestrictions(command.access.permissions).IsEmpty() || command.access.is_waiting == true;
@@ -118,6 +113,11 @@ void ApplyUpdate(Transition& transition, const BreakoutUpdate& update, CallSetti
 
 }  // namespace
 
+PermissionChange SelectRestrictions(const PermissionChange& change) {
+  const Permissions hidden{Permission::kHidden};
+  return {.added = change.added - (change.added - hidden), .removed = change.removed - hidden};
+}
+
 Result<std::optional<ChangeSettings>> FilterRelayedChange(const CallRecord& record, ChangeSettings command) {
   const CallSettings& settings = record.settings;
   const auto move = settings.moves.find(command.identity);
@@ -194,8 +194,13 @@ void MarkPendingMoves(Transition& transition, const ChangeSettings& command, Cal
 
 void UpdateBreakout(Transition& transition, const ChangeSettings& command, CallSettings& settings) {
   for (const BreakoutUpdate& update : command.breakout_updates) {
+    if (update.is_linked) continue;
     if (update.end_sequence != 0) EndBreakoutMeeting(transition, update.end_sequence, settings);
     if (update.end_sequence == 0 || update.is_readmission) ApplyUpdate(transition, update, settings);
+  }
+  // A recall closes its session first.
+  for (const BreakoutUpdate& update : command.breakout_updates) {
+    if (update.is_linked) ApplyLinkUpdate(transition, update, settings);
   }
 }
 
@@ -250,6 +255,7 @@ std::vector<BreakoutUpdate> ListNextUpdates(const CallId& call_id, const CallRec
         IsRestriction(command) && update.is_recall && !record.settings.removals.contains(update.identity);
     return !command.Affects(update.identity) && !is_earlier_recall;
   });
+  std::ranges::move(ListLinkUpdates(record.settings, command), std::back_inserter(updates));
   return updates;
 }
 

@@ -11,5 +11,10 @@ std::vector<BreakoutUpdate> ListPendingUpdates(const CallId& call_id, const Call
 // answer waits for, and in a breakout those for the identities that have moved on.
 std::vector<BreakoutUpdate> ListNextUpdates(const CallId& call_id, const CallRecord& record,
                                             const ChangeSettings& command);
+// Returns those of them that follow a link.
+std::vector<BreakoutUpdate> ListLinkUpdates(const CallSettings& settings, const ChangeSettings& command);
+
+// Returns the part of `change` that withdraws something.
+PermissionChange SelectRestrictions(const PermissionChange& change);
 
 }  // namespace ronde

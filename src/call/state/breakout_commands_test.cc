@@ -138,5 +138,65 @@ TEST_F(BreakoutCommandsTest, RecalledIdentityIsMovedAgainOnlyAfterTheConfirmatio
   EXPECT_TRUE(MoveToBreakout("gus"));
 }
 
+TEST_F(BreakoutCommandsTest, RestrictionOfAModeratorRefusesItsEarlierMoveInABreakout) {
+  JoinCall join = CreateJoin(7, "mallory");
+  join.participant.permissions = kModeratorPermission;
+  ASSERT_TRUE(ExecuteCommand(kMain, {join}));
+  const ChangeSettings link{
+      .action = kUpdateCall, .moderator_id = ParticipantId{7}, .linked_breakout_id = kBreakout};
+  const auto create_move = [&](const std::string& identity) {
+    const CommandResult result = *ApplyChange(kMain, link);
+    ChangeSettings move{
+        .action = kMove, .destinations = {{identity, kMain}}, .destination_sequences = {{kMain, 1}}};
+    move.moderator_identity = result.moderator_identity;
+    move.link_sequence = result.link_sequence;
+    return move;
+  };
+  const auto set_waiting = [&](bool is_waiting) {
+    const ChangeSettings change{
+        .action = kUpdateParticipant, .identity = "mallory", .access = {.is_waiting = is_waiting}};
+    ASSERT_TRUE(ApplyChange(kMain, change));
+    DeliverUpdates(ListNextUpdates(kMain, calls_[kMain], change));
+  };
+  const ChangeSettings move = create_move("gus");
+  set_waiting(true);
+  EXPECT_EQ(ApplyChange(kBreakout, move).GetError().code, ErrorCode::kPermissionDenied);
+  EXPECT_EQ(ApplyChange(kMain, link).GetError().code, ErrorCode::kPermissionDenied);
+  set_waiting(false);
+  EXPECT_TRUE(ApplyChange(kBreakout, create_move("gus")));
+}
+
+TEST_F(BreakoutCommandsTest, DelayedRemovalThroughALinkDoesNotUndoItsReadmission) {
+  ASSERT_TRUE(
+      ApplyChange(kMain, {.action = kUpdateCall, .identity = "eve", .linked_breakout_id = kBreakout}));
+  const auto apply_in_main_call = [&](SettingsAction action) {
+    const ChangeSettings change{.action = action, .identity = "eve"};
+    EXPECT_TRUE(ApplyChange(kMain, change));
+    return ListNextUpdates(kMain, calls_[kMain], change);
+  };
+  const std::vector<BreakoutUpdate> removal = apply_in_main_call(kRemove);
+  DeliverUpdates(removal);
+  EXPECT_TRUE(calls_[kBreakout].settings.removals.contains("eve"));
+  DeliverUpdates(apply_in_main_call(kReadmit));
+  DeliverUpdates(removal);
+  EXPECT_FALSE(calls_[kBreakout].settings.removals.contains("eve"));
+}
+
+TEST_F(BreakoutCommandsTest, OnlyAPromptReloadKeepsTheOriginOfTheSessionThatHasLeft) {
+  const WallTime first_time = now_;
+  const auto reload = [&](bool is_prompt) {
+    JoinCall join = CreateJoin(++join_count_, "gus");
+    join.participant.move_number = 1;
+    join.participant.join_time = now_;
+    EXPECT_TRUE(ExecuteCommand(kBreakout, {.action = join, .verdict = {.is_prompt_rejoin = is_prompt}}));
+    now_ += 1min;
+    EXPECT_TRUE(ExecuteCommand(kBreakout, {LeaveCall{join.participant.id, now_}}));
+    return calls_[kBreakout].FindSession("gus")->origin_time;
+  };
+  EXPECT_EQ(reload(false), first_time);
+  EXPECT_EQ(reload(true), first_time);
+  EXPECT_EQ(reload(false), first_time + 2min);
+}
+
 }  // namespace
 }  // namespace ronde

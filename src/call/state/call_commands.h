@@ -129,6 +129,12 @@ struct ChangeSettings {
   CallId relay_source_id;        // That breakout.
   bool was_in_breakout = false;  // Its `CommandResult::was_connected`.
   CallId call_id;                // Set by the controller.
+  // In a main call: it adds a BreakoutLink for `identity`, or for the moderator. kUpdateCall then does
+  // nothing else.
+  CallId linked_breakout_id;
+  // For kMove in a breakout: the main call had confirmed `moderator_identity` as its moderator at this
+  // `CommandResult::link_sequence`.
+  uint64_t link_sequence = 0;
 
   // Whether it can end the call's meeting.
   bool IsEnd() const {
@@ -143,7 +149,8 @@ struct ChangeSettings {
   }
   RONDE_SERIALIZE(action, identity, ttl, kind, is_muted, layout, moderator_id, entry_policy, access,
                   destinations, pinned_identities, keeps_layout, destination_sequences, return_numbers,
-                  breakout_updates, is_relayed, moderator_identity, relay_source_id, was_in_breakout)
+                  breakout_updates, is_relayed, moderator_identity, relay_source_id, was_in_breakout,
+                  linked_breakout_id, link_sequence)
 };
 
 // Clears the settings if they have expired.
@@ -232,6 +239,9 @@ struct ReportSlots {
   WallTime change_time;  // Of `running_count`.
 };
 
+// Stops the started live streams, whose meeting is over.
+struct StopMeetingStreams {};
+
 // Deletes a final live stream.
 struct ExpireLiveStream {
   LiveStreamId id{};
@@ -246,6 +256,8 @@ struct MeetingVerdict {
   Streams streams = Streams::kContinue;
   // The first of the identity's consecutive refused joins.
   std::optional<WallTime> first_attempt_time;
+  // A join into a breakout follows the identity's previous session there within the timeout of a rejoin.
+  bool is_prompt_rejoin = false;
 };
 
 struct CallCommand {
@@ -254,7 +266,7 @@ struct CallCommand {
                MarkAbsence, ConfirmAbsence, ContinueRecording, ProlongMeeting, ReportMediaStart,
                ReportSaveFault, ReportMissingEncoder, UpdateSpeechEdges, ReportUpload, UpdateDialog,
                ClaimDialog, BeginDial, ClaimDial, UpdateDial, ExpireDial, ReportSlots, BeginLiveStream,
-               ClaimLiveStream, UpdateLiveStream, StopLiveStream, ExpireLiveStream>
+               ClaimLiveStream, UpdateLiveStream, StopLiveStream, StopMeetingStreams, ExpireLiveStream>
       action;
   // If it is not zero, a repeat has no effect, and gets the first result.
   uint64_t id = 0;

@@ -78,6 +78,8 @@ struct SessionRecord {
   uint64_t closed_move_number = 0;
   // When it began to wait, or zero. "Admit all" rewrites no session, so this stays after that admission.
   uint64_t waiting_sequence = 0;
+  // Of a moved session or its tombstone: since when its identity has been present, through moves and reloads.
+  std::optional<WallTime> origin_time;
   Bytes unknown_fields;
 
   // It only keeps `closed_move_number`, until the resume tokens from before those moves have expired.
@@ -93,7 +95,7 @@ struct SessionRecord {
   bool operator==(const SessionRecord&) const = default;
   RONDE_SERIALIZE(id, number, identity, name, join_sequence, event_number, entry_sequence, timeout,
                   credentials, dialog, may_be_redial, permissions, has_joined_waiting, move_number, is_moved,
-                  closed_move_number, waiting_sequence)
+                  closed_move_number, waiting_sequence, origin_time)
 };
 
 // No participant of a recorded meeting is connected.
@@ -199,11 +201,12 @@ struct CommandResult {
   std::optional<Forwarding> forwarding;  // Of a join with the eviction kMoved.
   // The live stream that the command has begun, found or named.
   std::optional<LiveStreamId> live_stream_id;
-  std::string moderator_identity;  // Of a moderator's change of a breakout.
+  std::string moderator_identity;  // Of a moderator's change of a breakout, or link.
+  uint64_t link_sequence = 0;      // Of a link: the main call's sequence number.
 
   bool operator==(const CommandResult&) const = default;
   RONDE_SERIALIZE(session_number, eviction, was_connected, recording_id, dial_id, forwarding, live_stream_id,
-                  moderator_identity)
+                  moderator_identity, link_sequence)
 };
 
 struct RecentResult {

@@ -7,6 +7,7 @@
 #include "call/state/apply_command.h"
 #include "call/state/call_keys.h"
 #include "call/state/event_routing.h"
+#include "call/state/head_retention.h"
 #include "call/state/meter_confirmation.h"
 #include "call/state/tenant_entrant.h"
 #include "cluster/cells/call_directory.h"
@@ -620,10 +621,14 @@ Task<Result<bool>> CallStore::CommitBatch(const Batch& batch) {
   co_return true;
 }
 
+WallTime CallStore::GetDeletionTime() const {
+  return GetHeadDeletionTime(committed_.head, context_.home_claimer);
+}
+
 bool CallStore::HasExpired() const {
   return head_revision_ != 0 && !committed_.head.IsActive() && committed_.GetSessions().empty() &&
          committed_.dials.empty() && committed_.live_streams.empty() && !committed_.settings.expiry_time &&
-         committed_.head.expiry_time <= context_.scheduler.GetWallTime() &&
+         GetDeletionTime() <= context_.scheduler.GetWallTime() &&
          deletion_retry_time_ <= context_.scheduler.GetNow();
 }
 

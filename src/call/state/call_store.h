@@ -98,6 +98,8 @@ class CallStore {
   bool HasWriteExcess() const { return write_budget_.GetExcess(context_.scheduler.GetNow()) > 0; }
   // The next commit moves the head's patch to the settings' key.
   bool HasObsoletePatch() const { return committed_.head.settings_patch && !NeedsPatches(); }
+  // See `GetHeadDeletionTime`.
+  WallTime GetDeletionTime() const;
   // Nothing of the call is needed any more, so the next commit deletes its head.
   bool HasExpired() const;
   // Without the slots that a transaction in flight releases.

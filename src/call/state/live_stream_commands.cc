@@ -117,6 +117,11 @@ Status Apply(Transition& transition, const ExpireLiveStream& command) {
   return kOk;
 }
 
+Status Apply(Transition& transition, const StopMeetingStreams& /*command*/) {
+  StopLiveStreams(transition, LiveStreamReason::kMeetingEnded);
+  return kOk;
+}
+
 void StopLiveStreams(Transition& transition, LiveStreamReason reason) {
   for (const auto& [id, stream] : transition.record.live_streams) {
     // A stream that waits for its meeting ends only with the call.

@@ -1,5 +1,6 @@
 // Entries into a meeting and leaves, as its recording and its live streams count them.
 
+#include "call/state/apply_command.h"
 #include "call/state/transition.h"
 
 namespace ronde {
@@ -33,6 +34,10 @@ void AddStreamedLeave(Transition& transition, const SessionRecord& session, cons
 // The guest may have lost its connection, so only an edge's report binds a recording that waits for a
 // meeting.
 Status AdmitToMeeting(Transition& transition, const SessionRecord& session) {
+  // The edges apply an admission at once, so the streams' writers must have disconnected before it.
+  if (transition.verdict.streams == MeetingVerdict::Streams::kEnd) {
+    return Error{ErrorCode::kUnavailable, std::string(kStreamedMeetingOverMessage)};
+  }
   const std::optional<RecordingIntent>& recording = transition.head.recording;
   return recording && recording->IsBound() ? EnterMeeting(transition, session, /*has_media=*/false)
                                            : AddStreamedEntry(transition);

@@ -52,14 +52,24 @@ void AddTombstone(Transition& transition, const SessionRecord& session, const Le
       std::max(session.closed_move_number, leave.is_unadmitted ? 0 : session.move_number);
   if (move_number == 0 || session.dialog || leave.time + kResumeTokenLifetime <= transition.now) return;
   const ParticipantId id{ToInteger(session.id) | kTombstoneBit};
-  transition.changes.sessions[id] = {.id = id,
-                                     .number = session.number,
-                                     .identity = session.identity,
-                                     .timeout = SessionTimeout{transition.TakeSequence(), transition.now},
-                                     .credentials = {transition.head.credentials.expiry_time},
-                                     .is_moved = true,
-                                     .closed_move_number = move_number};
+  transition.changes.sessions[id] = {
+      .id = id,
+      .number = session.number,
+      .identity = session.identity,
+      .timeout = SessionTimeout{transition.TakeSequence(), std::min(leave.time, transition.now)},
+      .credentials = {transition.head.credentials.expiry_time},
+      .is_moved = true,
+      .closed_move_number = move_number,
+      .origin_time = session.origin_time};
   transition.head.expiry_time = std::max(transition.head.expiry_time, transition.now + kResumeTokenLifetime);
+}
+
+void AddJoinCredentials(Transition& transition, const JoinCredentials& credentials) {
+  JoinCredentials& all = transition.head.credentials;
+  // A head can outlast many PINs, and a removal with a full list refuses every PIN. Removals index the list.
+  if (all.pin_expiry_time <= transition.now && transition.record.settings.removals.empty())
+    all.pin_hashes.clear();
+  all.AddCredentials(credentials);
 }
 
 void EndMeeting(Transition& transition, std::optional<DepartureReason> reason) {
@@ -119,24 +129,21 @@ Status Apply(Transition& transition, const JoinCall& command) {
   const Result<bool> is_waiting = DecideEntry(transition, command);
   if (!is_waiting) return is_waiting.GetError();
   // This call owns the removal of an identity that it forwards, which must outlast the token.
-  if (result.forwarding) transition.head.credentials.AddCredentials(command.credentials);
+  if (result.forwarding) AddJoinCredentials(transition, command.credentials);
   if (result.eviction) return result.forwarding ? MarkDialAsAnswered(transition, participant.id) : kOk;
   const auto is_own_session = [&](const auto& entry) { return entry.first == participant.id; };
   if (std::ranges::any_of(transition.head.closed_sessions, is_own_session))
     return Error{ErrorCode::kConflict, "the session of this join was closed before the join was answered"};
   if (const Status status = MarkDialAsAnswered(transition, participant.id); !status) return status;
-  transition.head.credentials.AddCredentials(command.credentials);
-  // A removal after the meeting needs the PIN's hash. The head also keeps the call in its home, so this is
-  // bounded.
-  constexpr TimeDelta kMaxPinRetention = 24h;
-  transition.head.expiry_time =
-      std::max(transition.head.expiry_time,
-               std::min(command.credentials.pin_expiry_time, transition.now + kMaxPinRetention));
+  AddJoinCredentials(transition, command.credentials);
 
   uint64_t move_number = participant.move_number;
   uint64_t closed_move_number = 0;
+  WallTime origin_time = participant.GetOriginTime();
   if (const SessionRecord* predecessor = transition.record.FindSession(participant.identity)) {
     if (participant.IsFollower()) move_number = std::max(move_number, predecessor->move_number);
+    if (transition.verdict.is_prompt_rejoin)
+      origin_time = std::min(origin_time, predecessor->origin_time.value_or(origin_time));
     closed_move_number =
         std::max(predecessor->closed_move_number, participant.IsFollower() ? 0 : predecessor->move_number);
     const std::optional<JoinSequence>& earlier = predecessor->join_sequence;
@@ -174,7 +181,8 @@ Status Apply(Transition& transition, const JoinCall& command) {
       .has_joined_waiting = *is_waiting,
       .move_number = move_number,
       .closed_move_number = closed_move_number,
-      .waiting_sequence = *is_waiting ? result.session_number : 0};
+      .waiting_sequence = *is_waiting ? result.session_number : 0,
+      .origin_time = move_number != 0 ? std::optional(origin_time) : std::nullopt};
   OpenSession(transition, session, /*is_resumed=*/false);
   return *is_waiting ? kOk : EnterMeeting(transition, session, command.has_media);
 }

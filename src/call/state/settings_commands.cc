@@ -7,13 +7,15 @@
 #include "base/serialization.h"
 #include "call/protocol/pin_identity.h"
 #include "call/state/apply_command.h"
+#include "call/state/breakout_commands.h"
+#include "call/state/head_retention.h"
 #include "call/state/transition.h"
 
 namespace ronde {
 namespace {
 
 // A removal outlasts the settings in steps of the shortest `ttl`, so that it prolongs no later change.
-constexpr TimeDelta kRemovalExtension = 3h;
+constexpr TimeDelta kRemovalExtension = kMinSettingsTtl;
 
 // Readmissions share the capacity of the removals, and the oldest is dropped first.
 void LimitReadmissions(CallSettings& settings) {
@@ -66,6 +68,13 @@ void StoreSettings(Transition& transition, CallSettings settings) {
   transition.changes.settings = std::move(settings);
 }
 
+void RemoveIdentity(Transition& transition, const std::string& identity, CallSettings& settings) {
+  settings.removals.try_emplace(identity, CreateRemoval(transition, identity));
+  const SessionRecord* session = transition.record.FindSession(identity);
+  if (session != nullptr && !transition.changes.sessions.contains(session->id))
+    CloseSession(transition, *session, DepartureReason::kRemoved, transition.now);
+}
+
 bool IsPinRemoved(const CallRecord& record, const JoinCredentials& credentials) {
   const std::vector<uint64_t>& used_hashes = record.head.credentials.pin_hashes;
   return std::ranges::any_of(credentials.pin_hashes, [&](uint64_t hash) {
@@ -93,11 +102,29 @@ void EndCall(Transition& transition, CallSettings& settings) {
 
 Status Apply(Transition& transition, const ChangeSettings& command) {
   if (command.is_relayed) {
-    const Result<std::optional<ChangeSettings>> own_change = FilterRelayedChange(transition.record, command);
+    Result<std::optional<ChangeSettings>> own_change = FilterRelayedChange(transition.record, command);
     if (!own_change) return own_change.GetError();
+    // A grant that stays in the breakout must end with a later withdrawal.
+    const PermissionChange& permissions = command.access.permissions;
+    if (SelectRestrictions(permissions) != permissions &&
+        (!*own_change || (*own_change)->access.permissions != permissions)) {
+      if (!*own_change) {
+        *own_change = ChangeSettings{.action = SettingsAction::kUpdateCall,
+                                     .identity = command.identity,
+                                     .ttl = command.ttl,
+                                     .call_id = command.call_id};
+      }
+      (*own_change)->linked_breakout_id = command.relay_source_id;
+    }
     return *own_change ? Apply(transition, **own_change) : kOk;
   }
   if (Status status = command.moderator_id ? CheckModerator(transition.record, *command.moderator_id) : kOk;
+      !status)
+    return status;
+  const bool is_link = !command.linked_breakout_id.empty();
+  if (is_link && command.action == SettingsAction::kUpdateCall) return ApplyLink(transition, command);
+  if (Status status =
+          command.link_sequence != 0 ? CheckLinkedModerator(transition.record.settings, command) : kOk;
       !status)
     return status;
   if (command.moderator_id && IsBreakout(command.call_id))
@@ -145,8 +172,7 @@ Status Apply(Transition& transition, const ChangeSettings& command) {
       SetLayout(transition, command, settings);
       break;
     case SettingsAction::kRemove:
-      settings.removals.try_emplace(command.identity, CreateRemoval(transition, command.identity));
-      if (session != nullptr) CloseSession(transition, *session, DepartureReason::kRemoved, now);
+      RemoveIdentity(transition, command.identity, settings);
       break;
     case SettingsAction::kReadmit:
       if (settings.removals.erase(command.identity) > 0)
@@ -162,6 +188,8 @@ Status Apply(Transition& transition, const ChangeSettings& command) {
       break;
   }
   MarkPendingMoves(transition, command, settings);
+  if (Status status = is_link ? AddLink(transition, command.identity, command, settings) : kOk; !status)
+    return status;
   LimitReadmissions(settings);
   // The main call's limit bounds its updates, which a breakout must not refuse.
   if (Status status = LimitHostControls(transition, settings);
@@ -169,6 +197,8 @@ Status Apply(Transition& transition, const ChangeSettings& command) {
     return status;
   if (Status status = CheckRestrictionCount(transition.record, command, settings); !status) return status;
   if (Status status = ApplyWaitingChanges(transition, command.identity, settings); !status) return status;
+  if (head.recording && head.recording->exclusion)
+    settings.exclusion_sequence = head.recording->exclusion->sequence;
   StoreSettings(transition, std::move(settings));
   return kOk;
 }

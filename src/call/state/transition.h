@@ -83,6 +83,7 @@ Status Apply(Transition& transition, const ClaimLiveStream& command);
 Status Apply(Transition& transition, const UpdateLiveStream& command);
 Status Apply(Transition& transition, const StopLiveStream& command);
 Status Apply(Transition& transition, const ExpireLiveStream& command);
+Status Apply(Transition& transition, const StopMeetingStreams& command);
 void StopLiveStreams(Transition& transition, LiveStreamReason reason);
 
 // settings_commands.cc
@@ -92,6 +93,7 @@ Status Apply(Transition& transition, const ChangeSettings& command);
 Status Apply(Transition& transition, const ExpireSettings& command);
 
 void EndCall(Transition& transition, CallSettings& settings);
+void RemoveIdentity(Transition& transition, const std::string& identity, CallSettings& settings);
 void StoreSettings(Transition& transition, CallSettings settings);
 
 // breakout_commands.cc. These change `settings`, a copy of the record's.
@@ -104,6 +106,15 @@ void RecordBreakout(const Transition& transition, const CallId& breakout_id, Mov
 void MarkPendingMoves(Transition& transition, const ChangeSettings& command, CallSettings& settings);
 void UpdateBreakout(Transition& transition, const ChangeSettings& command, CallSettings& settings);
 void ConfirmMoves(Transition& transition, const ChangeSettings& command, CallSettings& settings);
+
+// link_commands.cc
+// For a kUpdateCall with a `linked_breakout_id`, whose moderator has been checked.
+Status ApplyLink(Transition& transition, const ChangeSettings& command);
+Status AddLink(Transition& transition, const std::string& identity, const ChangeSettings& command,
+               CallSettings& settings);
+void ApplyLinkUpdate(Transition& transition, const BreakoutUpdate& update, CallSettings& settings);
+// For a kMove with a `link_sequence`.
+Status CheckLinkedModerator(const CallSettings& settings, const ChangeSettings& command);
 
 // entry_rules.cc
 // Sets the result's eviction if the join is refused or forwarded. Otherwise returns whether it waits.

@@ -5,6 +5,7 @@
 #include "call/controller/breakout_supervisor.h"
 #include "call/protocol/control_plane_error.h"
 #include "call/protocol/preview_messages.h"
+#include "call/state/breakout_commands.h"
 #include "cluster/cells/remote_cells.h"
 
 // See base/io/task.h for why no temporary is part of a co_await expression.
@@ -136,7 +137,9 @@ Task<Status> BreakoutUpdater::PropagateChange(CallId call_id, ChangeSettings cha
     request.change.was_in_breakout = response.result.was_connected;
     request.change.moderator_id.reset();
     request.change.moderator_identity = response.result.moderator_identity;
-    const Result<Updates> relayed = co_await SendToHome(request, /*may_create=*/false);
+    // The main call must know of a grant, also if that precedes its first meeting.
+    const bool is_grant = SelectRestrictions(change.access.permissions) != change.access.permissions;
+    const Result<Updates> relayed = co_await SendToHome(request, /*may_create=*/is_grant);
     if (relayed) co_return kOk;
     const Error& error = relayed.GetError();
     const bool is_unknown = error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kTimeout;
@@ -200,8 +203,10 @@ Task<std::map<std::string, Error>> BreakoutUpdater::DeliverUpdates(CallId call_i
         errors.emplace(update.identity, MakeIncompleteError(update.breakout_id, next.GetError()));
     }
   }
-  std::erase_if(updates, [&](const BreakoutUpdate& update) { return errors.contains(update.identity); });
-  if (updates.empty() && !errors.empty()) co_return errors;
+  const size_t erased_count = std::erase_if(updates, [&](const BreakoutUpdate& update) {
+    return update.is_linked || errors.contains(update.identity);
+  });
+  if (updates.empty() && erased_count > 0) co_return errors;
   const CommandRequest::Action confirmation =
       ChangeSettings{.action = SettingsAction::kConfirmMoves, .breakout_updates = std::move(updates)};
   // The updates hold already. If this fails, the BreakoutSupervisor repeats them.

@@ -5,12 +5,14 @@
 #include <boost/json/serialize.hpp>
 
 #include "base/tenant.h"
+#include "call/controller/breakout_link.h"
 #include "call/controller/call_sequence.h"
 #include "call/controller/command_client.h"
 #include "call/protocol/access_json.h"
 #include "call/protocol/audio_feed_messages.h"
 #include "call/protocol/control_plane_error.h"
 #include "call/protocol/controller_link.h"
+#include "call/state/write_budget.h"
 #include "cluster/cells/call_directory.h"
 #include "gateway/api/call_json.h"
 #include "gateway/api/data_request.h"
@@ -19,6 +21,7 @@
 #include "gateway/api/page_query.h"
 #include "gateway/api/recording_requests.h"
 #include "gateway/api/recording_routes.h"
+#include "gateway/api/unrestored_nodes.h"
 #include "recording/model/recording_id.h"
 
 // See base/io/task.h for why no temporary is part of a co_await expression.
@@ -26,6 +29,9 @@ namespace ronde {
 namespace {
 
 namespace json = boost::json;
+
+// Outlasts the failover of a main call's controller.
+constexpr TimeDelta kLinkTimeout = 3s;
 
 constexpr TimeDelta kRequestTimeout = 500ms;
 constexpr TimeDelta kRetryDelay = 50ms;
@@ -288,6 +294,15 @@ Task<Result<std::map<CallId, uint64_t>>> CallRoutes::ReadSequences(
 
 // The commands of a large move share transactions.
 Task<Result<CommandResponse>> CallRoutes::CommitChange(SettingsRequest request, uint64_t request_id) {
+  if (request.main_moderator_id) {
+    const Timestamp deadline = context_.scheduler.GetNow() + kLinkTimeout;
+    const std::string identity;
+    const Result<CommandResult> link =
+        co_await LinkBreakout(context_, request.call_id, identity, request.main_moderator_id, deadline);
+    if (!link) co_return link.GetError();
+    request.change.moderator_identity = link->moderator_identity;
+    request.change.link_sequence = link->link_sequence;
+  }
   const Task<Result<std::map<std::string, uint64_t>>> inspection =
       breakout_updater_.InspectDestinations(request.call_id, request.change);
   std::map<std::string, CallId> destinations = std::exchange(request.change.destinations, {});
@@ -352,6 +367,10 @@ CallRoutes::Response CallRoutes::ApplyChange(ChangeSettings change, ApiRequest a
         fmt::format(
             "the change is stored and will take effect, but it is unknown whether it has on node_ids={}",
             json::serialize(ToIdArray(unreachable_nodes)))};
+  }
+  if (IsRestriction(request->change)) {
+    const Status status = co_await CheckNodesAfterRestore(context_, recording_service_.GetCatalog());
+    if (!status) co_return status.GetError();
   }
   if (!request->change.identity.empty()) co_return DescribeIdentity(*request, *response);
   if (response->result.recording_id) std::ignore = co_await stops.Receive();

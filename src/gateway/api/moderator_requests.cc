@@ -96,6 +96,8 @@ Result<HttpRequest> CreateApiRequest(const ModeratorRequest& request) {
   } else if (action->name != "move" || GetMainCallId(request.call_id) != request.call_id) {
     return Error{ErrorCode::kPermissionDenied,
                  "only action=move, by a moderator in the main call, may name another call_id"};
+  } else {
+    body["main_moderator_id"] = ToInteger(request.moderator_id);
   }
   std::string target = "/v1/calls/" + *call_id;
   if (action->has_identity)
@@ -116,8 +118,8 @@ bool NamesAnotherCall(const ModeratorRequest& request) {
          *QualifyRelatedCall(request.call_id, request.breakout_id) != request.call_id;
 }
 
-// The main call commits a move out of its breakout first, as a recall, since only that call can order it
-// against its moderator's demotion. The breakout's own commit then moves those who have joined it directly.
+// The main call commits a move out of its breakout first, as a recall, which reaches the identity
+// in any breakout. The breakout's own commit then moves those who have joined it directly.
 // `CreateApiRequest` must have accepted `request`.
 std::optional<HttpRequest> CreateRecall(const ModeratorRequest& request) {
   if (!NamesAnotherCall(request)) return std::nullopt;

@@ -117,6 +117,10 @@ Status ReadField(std::string_view name, const json::value& value, SettingsReques
     const std::optional<uint64_t> id = ReadInteger(value, UINT64_MAX);
     if (!id) return MakeFieldError(name, "a participant_id");
     request.change.moderator_id = ParticipantId{*id};
+  } else if (name == "main_moderator_id" && action == SettingsAction::kMove && IsBreakout(request.call_id)) {
+    const std::optional<uint64_t> id = ReadInteger(value, UINT64_MAX);
+    if (!id) return MakeFieldError(name, "a participant_id");
+    request.main_moderator_id = ParticipantId{*id};
   } else if (name == "ttl_s") {
     const double seconds = value.is_number() ? value.to_number<double>() : 0;
     if (seconds < kMinTtlSeconds || seconds > kMaxTtlSeconds)

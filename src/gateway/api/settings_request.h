@@ -9,6 +9,8 @@ namespace ronde {
 struct SettingsRequest {
   CallId call_id;         // Empty if `kCreate` leaves the choice to the node.
   ChangeSettings change;  // It may have more `destinations` than one command takes.
+  // Of a kMove in a breakout: the moderator of the main call who has requested it.
+  std::optional<ParticipantId> main_moderator_id;
 
   // An empty body is an empty object. An unknown field is an error.
   // `change` has the action, and what the route implies.

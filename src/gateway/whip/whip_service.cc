@@ -1,6 +1,6 @@
 #include "gateway/whip/whip_service.h"
 
-#include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include "base/auth/base64.h"
 #include "base/crypto/secure_random.h"
@@ -25,12 +25,21 @@ HttpResponse CreateAnswer(const JoinResponse& join, const std::string& session_u
   return response;
 }
 
+void AddNotices(const CallNotices& notices, HttpResponse& response) {
+  std::vector<std::string_view> names;
+  if (notices.is_recording) names.emplace_back("recording");
+  if (notices.is_streamed) names.emplace_back("streaming");
+  if (notices.has_audio_feed) names.emplace_back("audio_feed");
+  response.headers.emplace_back("Ronde-Notices",
+                                names.empty() ? "none" : fmt::to_string(fmt::join(names, ", ")));
+}
+
 // Any origin may call these routes, because no credential is sent implicitly.
 HttpResponder AllowAnyOrigin(HttpResponder responder) {
   return [responder = std::move(responder)](HttpResponse response) {
     response.headers.emplace_back("Access-Control-Allow-Origin", "*");
     response.headers.emplace_back("Access-Control-Expose-Headers",
-                                  "Location, Link, Retry-After, Ronde-Source-Error");
+                                  "Location, Link, Retry-After, Ronde-Source-Error, Ronde-Notices");
     responder(std::move(response));
   };
 }
@@ -70,24 +79,31 @@ class WhipService::Session final : public ClientObserver {
         url_(fmt::format("{}{}/{}", service.public_url_, path, id_)),
         connection_(connection),
         responder_(std::move(responder)),
-        answer_timer_(service.scheduler_, [this] { SendResponse(std::move(answer_)); }) {
+        answer_timer_(service.scheduler_, [this] {
+          AddNotices(notices_, answer_);
+          SendResponse(std::move(answer_));
+        }) {
     service_.sessions_.emplace(id_, this);
   }
   ~Session() override { service_.sessions_.erase(id_); }
 
   void Leave() { connection_.Leave(); }
   const std::string& GetSourceError() const { return source_error_; }
+  const CallNotices& GetNotices() const { return notices_; }
   void HandleSourceError(SourceKind /*kind*/, std::string_view cause) override { source_error_ = cause; }
 
   void HandleJoined(const JoinResponse& response) override { answer_ = CreateAnswer(response, url_); }
   // Only this event shows that the participant was not removed from the call.
-  void HandleCallOverview(const Broadcast<CallOverview>& /*overview*/) override {
+  void HandleCallOverview(const Broadcast<CallOverview>& overview) override {
+    const CallOverview& call = overview.GetValue();
+    notices_ = {call.is_recording, call.is_streamed, call.has_audio_feed};
     if (responder_) answer_timer_.StartAfter(0us);
   }
   // A client that waits gets its answer, and media from its admission on.
   void HandleAccess(const ParticipantAccess& access) override {
     if (responder_ && access.is_waiting) answer_timer_.StartAfter(0us);
   }
+  void HandleNotices(const CallNotices& notices) override { notices_ = notices; }
   void HandleFailure(const Error& error) override { SendResponse(MakeErrorResponse(error)); }
   void HandleEviction(DepartureReason reason) override { HandleFailure(MakeEvictionError(reason)); }
 
@@ -102,6 +118,7 @@ class WhipService::Session final : public ClientObserver {
   const std::string url_;
   ClientConnection& connection_;
   std::string source_error_;
+  CallNotices notices_;
   HttpResponder responder_;
   HttpResponse answer_;
   Timer answer_timer_;
@@ -155,6 +172,7 @@ HttpResponse WhipService::DescribeSession(const std::string& session_id) const {
   const auto entry = sessions_.find(session_id);
   if (entry == sessions_.end()) return MakeUnknownSessionResponse();
   HttpResponse response{.content_type = "text/plain"};
+  AddNotices(entry->second->GetNotices(), response);
   if (const std::string& cause = entry->second->GetSourceError(); !cause.empty())
     response.headers.emplace_back("Ronde-Source-Error", fmt::format("{:?}", cause));
   return response;

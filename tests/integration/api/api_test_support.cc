@@ -200,6 +200,12 @@ json::value ApiTest::RequestJson(const std::string& method, const std::string& t
 ScriptedParticipant& ApiTest::Join(const std::string& identity, int node_index, const CallId& call_id) {
   ScriptedParticipant& participant =
       participants_.emplace_back(client_host_, cluster_.GetEndpoints(), call_id, identity);
+  if (token_lifetime_) {
+    participant.join_token = CreateJoinToken({.call_id = call_id,
+                                              .identity = identity,
+                                              .expiry_time = client_host_.GetWallTime() + *token_lifetime_},
+                                             cluster_.GetEndpoints().keys.token_key);
+  }
   participant.Connect(node_index);
   EXPECT_TRUE(world_.RunUntil([&] { return participant.IsInCall(); }, 3s))
       << participant.FindLastMessage("error");

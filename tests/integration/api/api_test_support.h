@@ -110,6 +110,8 @@ class ApiTest : public testing::Test {
   simulation::SimulatedHost& client_host_;
   std::list<ScriptedParticipant> participants_;
   int api_node_index_ = 0;
+  // Of the tokens of `Join`. The default is long enough to keep a finished call in its home.
+  std::optional<TimeDelta> token_lifetime_;
 
  private:
   Status ReceiveWebhook(const WebhookRequest& webhook);

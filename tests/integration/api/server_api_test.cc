@@ -95,7 +95,8 @@ TEST_F(ServerApiTest, DocumentDescribesEveryRouteAndResponse) {
   std::set<std::string> routes;
   for (const std::string& route : cluster_.GetNode(0).ListRoutes()) {
     // Without the routes that WHIP and WHEP have only for CORS.
-    if (!route.starts_with("OPTIONS ") && !route.starts_with("GET /v1/wh")) routes.insert(route);
+    if (!route.starts_with("OPTIONS ") && route != "GET /v1/whip" && route != "GET /v1/whep")
+      routes.insert(route);
   }
   EXPECT_EQ(checker_.ListOperations(), routes);
 
@@ -172,7 +173,8 @@ TEST_F(ServerApiTest, DocumentDescribesEveryRouteAndResponse) {
   RequestJson("DELETE", "/v1/nodes/9");
 
   // The suite `network` has sessions of these with real clients.
-  for (const char* route : {"POST /v1/whep", "DELETE /v1/whep/{id}", "DELETE /v1/whip/{id}"})
+  for (const char* route : {"POST /v1/whep", "DELETE /v1/whep/{id}", "DELETE /v1/whip/{id}",
+                            "GET /v1/whep/{id}", "GET /v1/whip/{id}"})
     routes.erase(route);
   // CellApiTest checks these in a deployment.
   std::erase_if(routes, [](const std::string& route) { return route.starts_with("POST /v1/cells/"); });

@@ -1,4 +1,4 @@
-#include "testing/known_issue.h"
+#include "call/state/call_keys.h"
 #include "tests/integration/calls/host_controls_test_support.h"
 #include "tests/integration/cells/cell_test_support.h"
 
@@ -350,7 +350,7 @@ TEST_F(BreakoutsTest, WaitingGuestIsToldOfARecordingThatWaitsForItsMeeting) {
   EXPECT_TRUE(gus.FindLastMessage("call").is_null());
 }
 
-TEST_F(BreakoutsTest, KnownIssueMoveBetweenBreakoutsPrecedesTheRemovalOfItsModerator) {
+TEST_F(BreakoutsTest, MoveBetweenBreakoutsPrecedesTheRemovalOfItsModerator) {
   Join("hana", 0);
   const int main_node = FindController(kMain);
   ScriptedParticipant& mallory = JoinAs(Role::kModerator, "mallory", main_node);
@@ -371,9 +371,70 @@ TEST_F(BreakoutsTest, KnownIssueMoveBetweenBreakoutsPrecedesTheRemovalOfItsModer
       source, kSecond));
   world_.RunFor(50ms);
   Post(kMain, "/participants/mallory/remove");
-  const json::value move = gus.FindLastMessage("moved");
+  // Gus learns of a committed move a moment later.
+  const auto is_move_stored = [&] {
+    const auto entries = world_.GetMetadataService().ReadRange({GetCallKey(kCallSettingsPrefix, source)});
+    return !entries.empty() &&
+           CallSettingsFormat::Decode(entries[0].value, entries[0].key)->moves.contains("gus");
+  };
+  const bool was_moved = is_move_stored();
   world_.RunFor(2s);
-  ExpectKnownIssue("WEB-7", gus.FindLastMessage("moved") == move);
+  EXPECT_EQ(is_move_stored(), was_moved);
+  EXPECT_EQ(gus.FindLastMessage("moved").at("call_id"), json::value(was_moved ? kSecond : source));
+}
+
+TEST_F(BreakoutsTest, RemovalReachesATokenOfABreakout) {
+  ScriptedParticipant& eve = JoinAs(Role::kGuest, "eve", 1, kFirst);
+  const ScriptedParticipant& gus = JoinAs(Role::kGuest, "gus", 2, kFirst);
+  Post(kMain, "/participants/eve/remove");
+  EXPECT_THAT(ListCalls("eve"), IsEmpty());
+  EXPECT_EQ(WaitForEviction(eve), "removed");
+  EXPECT_TRUE(gus.IsInCall());
+  EXPECT_EQ(WaitForEviction(JoinAs(Role::kGuest, "eve", 3, kSecond)), "removed");
+  Post(kMain, "/participants/eve/readmit");
+  for (const CallId& call_id : {kFirst, kSecond}) {
+    const ScriptedParticipant& readmitted = JoinAs(Role::kGuest, "eve", 1, call_id);
+    EXPECT_TRUE(readmitted.IsInCall()) << call_id << readmitted.FindLastMessage("error");
+  }
+}
+
+TEST_F(BreakoutsTest, RemovalFollowsAMoveOfATokenOfABreakout) {
+  ScriptedParticipant& eve = JoinAs(Role::kGuest, "eve", 1, kFirst);
+  Move("eve", kFirst, kSecond);
+  Post(kMain, "/participants/eve/remove");
+  EXPECT_THAT(ListCalls("eve"), IsEmpty());
+  EXPECT_EQ(WaitForEviction(eve), "removed");
+}
+
+TEST_F(BreakoutsTest, WithdrawalReachesATokenOfABreakoutUntilItIsLifted) {
+  const ScriptedParticipant& eve = JoinAs(Role::kModerator, "eve", 1, kFirst);
+  const ScriptedParticipant& gus = JoinAs(Role::kGuest, "gus", 1, kFirst);
+  Patch(kMain, "eve", R"({"is_moderator": false})");
+  world_.RunFor(50ms);
+  EXPECT_FALSE(IsModerator(eve));
+  for (const char* identity : {"eve", "gus"}) Patch(kMain, identity, R"({"is_moderator": true})");
+  world_.RunFor(50ms);
+  EXPECT_TRUE(IsModerator(eve));
+  EXPECT_FALSE(IsModerator(gus));
+}
+
+TEST_F(BreakoutsTest, WithdrawalEndsAGrantFromBeforeTheFirstVisit) {
+  const ScriptedParticipant& eve = Join("eve", 1);
+  Patch(kFirst, "eve", R"({"is_moderator": true})");
+  Patch(kMain, "eve", R"({"is_moderator": false})");
+  Move("eve", kMain, kFirst);
+  EXPECT_THAT(ListCalls("eve"), ElementsAre(kFirst));
+  EXPECT_FALSE(IsModerator(eve));
+}
+
+TEST_F(BreakoutsTest, RepeatedJoinOfABreakoutWritesNothingInTheMainCall) {
+  const auto read_revision = [&] {
+    return world_.GetMetadataService().ReadRange({GetCallKey(kCallHeadPrefix, kMain)}).at(0).revision;
+  };
+  JoinAs(Role::kGuest, "eve", 1, kFirst);
+  const Revision revision = read_revision();
+  EXPECT_TRUE(JoinAs(Role::kGuest, "eve", 2, kFirst).IsInCall());
+  EXPECT_EQ(read_revision(), revision);
 }
 
 // The parameter is the time from the request to the crash of its node, in steps of 500 us.
@@ -399,6 +460,15 @@ TEST_P(BreakoutCrashTest, RemovalHoldsEverywhereOrNowhereWithoutARepeat) {
 INSTANTIATE_TEST_SUITE_P(, BreakoutCrashTest, testing::Values(0, 6, 12, 18, 24, 32, 48));
 
 using RegionalBreakoutsTest = BreakoutsFixture<CellTest>;
+
+TEST_F(RegionalBreakoutsTest, RemovalReachesATokenOfABreakoutInAnotherCell) {
+  RequestJson("POST", "/v1/calls", R"({"call_id": "call", "home_region": "eu"})");
+  ScriptedParticipant& eve = Join("eve", kUsNode, kFirst);
+  Post(kMain, "/participants/eve/remove");
+  EXPECT_THAT(ListIdentities(kFirst), IsEmpty());
+  EXPECT_EQ(WaitForEviction(eve), "removed");
+  EXPECT_EQ(WaitForEviction(JoinAs(Role::kGuest, "eve", kAsiaNode, kSecond)), "removed");
+}
 
 TEST_F(RegionalBreakoutsTest, ChangesCrossCells) {
   for (const auto& [call_id, region] : {std::pair(kMain, "eu"), {kFirst, "us"}})

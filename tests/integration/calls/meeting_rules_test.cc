@@ -1,5 +1,7 @@
 // Who is in the meeting that a recording and a live stream cover, and when it ends.
 
+#include "rtc/sip/sip_credentials.h"
+#include "testing/known_issue.h"
 #include "tests/integration/calls/host_controls_test_support.h"
 #include "tests/integration/calls/rtmp_server_test_support.h"
 #include "tests/integration/recording/recorded_meeting_test_support.h"
@@ -367,6 +369,27 @@ TEST_F(BreakoutMeetingTest, DoesNotCoverANewcomerWhoFollowsALateJoin) {
   ExpectNeitherRecordedNorStreamed(Join("stranger", edge_index_));
 }
 
+TEST_F(BreakoutMeetingTest, IsNotContinuedByALateJoinThatIsMovedOn) {
+  ScriptedParticipant& bob = Join("bob", edge_index_);
+  alice_.CloseConnection();
+  bob.CloseConnection();
+  world_.RunFor(13s);
+  Join("alice", edge_index_);
+  Move("alice", "call.breakout-1", "call.breakout-2");
+  world_.RunFor(2s);
+  ExpectNeitherRecordedNorStreamed(Join("stranger", edge_index_));
+}
+
+TEST_F(BreakoutMeetingTest, IsNotContinuedByALateJoinThatIsRecalled) {
+  ScriptedParticipant& bob = Join("bob", edge_index_);
+  alice_.CloseConnection();
+  bob.CloseConnection();
+  world_.RunFor(13s);
+  const ScriptedParticipant& alice = Join("alice", edge_index_);
+  Move("alice", "call", "call");
+  ExpectNeitherRecordedNorStreamed(alice);
+}
+
 TEST_F(BreakoutMeetingTest, IsContinuedByAReloadAndByItsResume) {
   alice_.CloseConnection();
   world_.RunFor(8s);
@@ -396,6 +419,128 @@ TEST_F(BreakoutMeetingTest, StartAfterTheLastLeaveRecordsTheNextMeeting) {
   EXPECT_NE(StartRecording(), recording_path_);
   world_.RunFor(15s);
   EXPECT_TRUE(IsToldOfRecording(Join("stranger", edge_index_)));
+}
+
+// The only participant is a room in a breakout. Its node fails, its firewall drops the takeover, and it dials
+// again 20 s later.
+class BreakoutRedialTest : public MeetingRulesTest {
+ protected:
+  bool IsRecordingContinued(bool has_credentials, const CallId& call_id = "call.breakout-1") {
+    Dial(edge_index_, has_credentials);
+    const std::string identity = ListIdentities("call").at(0);
+    recording_path_ = StartRecording();
+    world_.RunFor(3s);
+    Move(identity, "call", call_id);
+    world_.RunFor(15s);
+    room_.admitted_node = room_.dialog.next_hop.address;
+    cluster_.KillNode(edge_index_);
+    api_node_index_ = controller_index_;
+    world_.RunFor(20s);
+    Dial(controller_index_, has_credentials);
+    world_.RunFor(3s);
+    return IsToldOfRecording(Join("bob", controller_index_));
+  }
+
+ private:
+  void Dial(int node_index, bool has_credentials) {
+    SipMessage invite = room_.CreateInvite(node_index, "call");
+    if (has_credentials) {
+      invite.request_uri.text = "sip:call@node";
+      const SipMessage challenge = room_.SendRequest(invite);
+      const SipCredentials credentials = *CreateSipCredentials(
+          {.call_id = "call", .identity = "boardroom", .expiry_time = client_host_.GetWallTime() + 1h},
+          cluster_.GetEndpoints().keys.token_key);
+      ++invite.sequence_number;
+      invite.AddHeader("Authorization", CreateDigestResponse(invite, challenge.digests.at(0), credentials));
+    }
+    EXPECT_EQ(room_.SendRequest(invite).status, 200);
+    room_.StartMicrophone();
+    world_.RunFor(1s);
+  }
+
+  ScriptedRoom room_{world_, cluster_, CreateSdp()};
+};
+
+TEST_F(BreakoutRedialTest, RoomWithCredentialsContinuesTheMeeting) {
+  EXPECT_TRUE(IsRecordingContinued(/*has_credentials=*/true));
+}
+
+TEST_F(BreakoutRedialTest, RoomWithAPinContinuesTheMeetingOfTheMainCall) {
+  EXPECT_TRUE(IsRecordingContinued(/*has_credentials=*/false, "call"));
+}
+
+TEST_F(BreakoutRedialTest, KnownIssueRoomWithAPinContinuesTheMeeting) {
+  ExpectKnownIssue("HOSTING-2c", IsRecordingContinued(/*has_credentials=*/false));
+}
+
+TEST_F(MeetingRulesTest, EdgeThatIsCutOffFromTheControllerAdmitsNobodyIntoThePreviousRecording) {
+  ScriptedParticipant& alice = Join("alice", controller_index_);
+  StartRecording();
+  EnableWaitingRoom();
+  const ScriptedParticipant& guest = JoinAs(Role::kGuest, "guest", edge_index_);
+  alice.CloseConnection();
+  world_.RunFor(7s);
+  while (api_node_index_ == edge_index_ || api_node_index_ == controller_index_) ++api_node_index_;
+  // The edge misses the commit, and then gets the settings from the request's node.
+  SetNodeSeparated(edge_index_, true);
+  Timer timer(client_host_, [&] {
+    SetNodeSeparated(edge_index_, false);
+    SetNodeSeparated(controller_index_, true);
+  });
+  timer.StartAfter(50ms);
+  bool was_recorded = false;
+  Timer sampler(client_host_,
+                [&] { was_recorded |= !IsWaiting(guest) && guest.IsInCall() && IsToldOfRecording(guest); });
+  sampler.StartPeriodic(2ms);
+  SendRequest({"POST", "/v1/calls/call/admit", "Bearer " + cluster_.GetEndpoints().keys.api_key});
+  EXPECT_FALSE(was_recorded);
+  SetNodeSeparated(controller_index_, false);
+  world_.RunFor(3s);
+  EXPECT_FALSE(IsWaiting(guest));
+  EXPECT_FALSE(IsToldOfRecording(guest));
+}
+
+TEST_F(MeetingRulesTest, KnownIssueJoinAfterALateTakeoverEndsTheStream) {
+  Join("alice", controller_index_);
+  StartRecordingAndStream();
+  world_.RunFor(15s);
+  // The successor cannot read the call before etcd returns.
+  const auto set_etcd_partitioned = [&](bool is_partitioned) {
+    for (int index = 0; index < kNodeCount; ++index) {
+      for (int control_index = 0; control_index < kNodeCount; ++control_index)
+        world_.GetNetwork().SetPartitioned(cluster_.GetNodeHost(index),
+                                           cluster_.GetControlHost(control_index), is_partitioned);
+    }
+  };
+  set_etcd_partitioned(true);
+  cluster_.KillNode(controller_index_);
+  world_.RunFor(60s);
+  set_etcd_partitioned(false);
+  world_.RunFor(4s);
+  api_node_index_ = edge_index_;
+  const ScriptedParticipant& alice = StartJoining("alice", edge_index_);
+  ASSERT_TRUE(world_.RunUntil([&] { return alice.IsInCall(); }, 20s));
+  world_.RunFor(3s);
+  ExpectKnownIssue("MEETING-2", GetField(stream_path_, "state") == "stopped");
+}
+
+TEST_F(MeetingRulesTest, WhipClientIsToldOfTheRecordingAndTheStream) {
+  Join("alice", edge_index_);
+  StartRecordingAndStream();
+  const ScriptedParticipant camera(client_host_, cluster_.GetEndpoints(), "call", "camera");
+  const HttpResponse answer = SendRequest({"POST", "/v1/whip", "Bearer " + camera.join_token,
+                                           CreatePublisherSdp(client_host_), "application/sdp"});
+  const auto find_header = [](const HttpResponse& response, std::string_view name) {
+    const auto header =
+        std::ranges::find(response.headers, name, [](const auto& entry) { return entry.first; });
+    return header != response.headers.end() ? header->second : "";
+  };
+  EXPECT_EQ(find_header(answer, "Ronde-Notices"), "recording, streaming");
+  RequestJson("DELETE", stream_path_);
+  world_.RunFor(500ms);
+  const std::string url = find_header(answer, "Location");
+  EXPECT_EQ(find_header(SendRequest({"GET", url.substr(url.find("/v1/whip"))}), "Ronde-Notices"),
+            "recording");
 }
 
 TEST_F(MeetingRulesTest, MoveToAnUnrelatedCallIsALeave) {
@@ -433,6 +578,25 @@ TEST_F(SeparatedWriterTest, HasDisconnectedWhenAStopIsConfirmed) {
   // The server reads the end of the connection.
   world_.RunFor(20ms);
   EXPECT_EQ(channel_.publisher_count, 0);
+}
+
+TEST_F(SeparatedWriterTest, HasDisconnectedWhenAGuestOfTheNextMeetingIsAdmitted) {
+  EnableWaitingRoom();
+  const ScriptedParticipant& guest = JoinAs(Role::kGuest, "guest", controller_index_);
+  alice_.CloseConnection();
+  world_.RunFor(5500ms);
+  ASSERT_EQ(channel_.publisher_count, 1);
+  SetNodeSeparated(writer_index_, true);
+  int publisher_count = -1;
+  Timer timer(client_host_, [&] {
+    if (publisher_count < 0 && !IsWaiting(guest)) publisher_count = channel_.publisher_count;
+  });
+  timer.StartPeriodic(10ms);
+  for (int attempt_index = 0; attempt_index < 5 && publisher_count < 0; ++attempt_index) {
+    SendRequest({"POST", "/v1/calls/call/admit", "Bearer " + cluster_.GetEndpoints().keys.api_key});
+    world_.RunFor(100ms);
+  }
+  EXPECT_EQ(publisher_count, 0);
 }
 
 TEST_F(SeparatedWriterTest, HasDisconnectedWhenTheNextMeetingBegins) {

@@ -67,6 +67,7 @@ TEST_F(CellHomesTest, PinsACallToItsHomeRegion) {
 }
 
 TEST_F(CellHomesTest, ReleasesTheHomeOfAFinishedCallAndKeepsThatOfOneWithARemoval) {
+  token_lifetime_ = 1h;
   Leave(Join("first", kUsNode));
   Join("first", kUsNode, "moderated");
   RequestFrom(0, "POST", "/v1/calls/moderated/participants/first/remove");
@@ -85,7 +86,16 @@ TEST_F(CellHomesTest, ReleasesTheHomeOfAFinishedCallAndKeepsThatOfOneWithARemova
   EXPECT_EQ(repeated_event_count_, 0);
 }
 
+TEST_F(CellHomesTest, KeepsTheHomeForALongTokenUntilItsCellDrains) {
+  Leave(Join("first", kUsNode));
+  world_.RunFor(10s + kHeadRetention + ClaimSweeper::kInterval);
+  ASSERT_THAT(ListHomes("call"), testing::Not(IsEmpty()));
+  RequestFrom(0, "POST", "/v1/cells/us-0/drain");
+  EXPECT_TRUE(world_.RunUntil([&] { return ListHomes("call").empty(); }, 11min));
+}
+
 TEST_F(CellHomesTest, KeepsTheHomeUntilItsEventsAreDelivered) {
+  token_lifetime_ = 1h;
   get_receiver_status_ = [] { return 500; };
   Leave(Join("first", kUsNode));
   world_.RunFor(10s + kHeadRetention + ClaimSweeper::kInterval);
@@ -154,6 +164,7 @@ TEST_F(CellHomesTest, GrantsNoHomeAfterTheDirectoryHasLostItsData) {
 }
 
 TEST_F(CellHomesTest, ClosesARestoredDirectoryUntilItIsRebuiltFromTheCells) {
+  token_lifetime_ = 1h;
   simulation::SimulatedMetadataService& directory = *cluster_.FindDirectoryService();
   RequestFrom(0, "POST", "/v1/cells/rebuild-directory", "", 409);
   Leave(Join("first", 0, "finished"));

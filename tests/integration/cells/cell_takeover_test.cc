@@ -560,6 +560,7 @@ TEST_F(CellTakeoverTest, CopiesAJoinWhoseControllerHasFailedBeforeItsCopy) {
 }
 
 TEST_F(CellTakeoverTest, MeetingAfterOneThatWasTakenOverHasAComposite) {
+  token_lifetime_ = 1h;
   // A call that was not created expires with its meeting.
   ScriptedParticipant& first = Join("0", 0, call_id_ = "call");
   home_ = ListHomes(call_id_).at(0);
@@ -581,7 +582,15 @@ TEST_F(CellTakeoverTest, MeetingAfterOneThatWasTakenOverHasAComposite) {
     const json::value recording =
         RequestJson("GET", "/v1/recordings/" + std::string(GetCall().at("recording_id").as_string()));
     EXPECT_EQ(recording.at("writer_node"), 5 * partner_);
-    EXPECT_THAT(recording.at("segments").as_array(), testing::Not(IsEmpty()));
+    // The composite still runs, at 25 frames/s or more.
+    const json::array& segments = recording.at("segments").as_array();
+    ASSERT_THAT(segments, testing::Not(IsEmpty()));
+    const auto get_time = [&](const char* name) {
+      return WallTime(TimeDelta(segments.back().at(name).to_number<int64_t>()));
+    };
+    EXPECT_GE(get_time("end_us"), client_host_.GetWallTime() - 2500ms);
+    EXPECT_GE(segments.back().at("frame_count").to_number<int>(),
+              std::max<int64_t>(25, (get_time("end_us") - get_time("start_us")) / 40ms));
     EXPECT_EQ(Counters(cluster_.GetNodeCounters(5 * partner_)).GetCounter("relay_stale_frames"), 0);
     participant.SendMessage(R"({"type": "leave"})");
   };
@@ -773,6 +782,7 @@ TEST_F(CellTakeoverTest, CopiesACallThatTakesSeveralTransactions) {
 }
 
 TEST_F(CellTakeoverTest, DeletesTheCopyWithTheCall) {
+  token_lifetime_ = 1h;
   Join("first", 0).SendMessage(R"({"type": "leave"})");
   const int partner = 1 - ListHomes("call").at(0);
   const auto list_keys = [&] {

@@ -1,6 +1,7 @@
 // Known issues in which a removal, a deletion or a restriction does not hold.
 
 #include <boost/json/parse.hpp>
+#include <boost/json/serialize.hpp>
 
 #include "rtc/sip/dial_policy.h"
 #include "rtc/sip/sip_sdp.h"
@@ -60,7 +61,9 @@ TEST_F(RestoredPortQuarantineTest, KnownIssueRestartedNodeReusesNoPort) {
   ExpectKnownIssue("OPEN-17", CountReusedPorts(/*restarts_node=*/true) == 0);
 }
 
-TEST_F(AccessKnownIssueTest, RemovalAfterARestoreReachesNodesOfTheEarlierGeneration) {
+using RestoredRemovalTest = AccessKnownIssueTest;
+
+TEST_F(RestoredRemovalTest, IsUnconfirmedWhileANodeOfTheEarlierGenerationMayRun) {
   const ScriptedParticipant& mallory = Join("mallory", 1);
   Join("alice", 1);
   const auto backup = TakeBackup();
@@ -75,27 +78,27 @@ TEST_F(AccessKnownIssueTest, RemovalAfterARestoreReachesNodesOfTheEarlierGenerat
     ASSERT_TRUE(cluster_.SetNodeMetadataPartition(node_index, true));
   }
   RestoreBackup(backup);
-  RequestJson("POST", "/v1/calls/call/participants/mallory/remove");
-  world_.RunFor(1s);
-  api_node_index_ = 1;
-  ExpectKnownIssue("OPEN-18", !mallory.IsInCall() || RequestJson("GET", "/v1/node").at("has_lease") == false);
+  const std::string path = "/v1/calls/call/participants/mallory/remove";
+  EXPECT_THAT(json::serialize(RequestJson("POST", path, "", 503)),
+              testing::HasSubstr("node_ids=[1, 2, 3, 4]"));
+  EXPECT_TRUE(mallory.IsInCall());
+  for (int node_index = 1; node_index < kNodeCount; ++node_index) cluster_.KillNode(node_index);
+  CompleteCatalog("[1, 2, 3, 4]");
+  RequestJson("POST", path);
 }
 
-TEST_F(AccessKnownIssueTest, RemovalOfAScopedKeyRevokesItsPins) {
-  const ClusterKeys keys_without_scoped_key = cluster_.GetEndpoints().keys;
-  ClusterKeys keys = keys_without_scoped_key;
-  const std::string secret(32, 's');
-  ASSERT_TRUE(AddScopedKey(keys, {"app", secret, "", {Scope::kSip}}));
-  cluster_.ReplaceKeys(keys);
-  const HttpResponse response =
-      SendRequest({"POST", "/v1/sip/pins", "Bearer " + secret, R"({"call_id": "call"})"});
-  const std::string pin(json::parse(response.body).at("pin").as_string());
-  cluster_.ReplaceKeys(keys_without_scoped_key);
-  rooms_.emplace_back(world_, cluster_, CreateSdp()).Dial(1, "call", [&](SipMessage& invite) {
-    invite.request_uri.text = fmt::format("sip:*{}@node", pin);
-  });
-  world_.RunFor(1s);
-  ExpectKnownIssue("OPEN-21", RequestJson("GET", "/v1/calls").at("calls").as_array().empty());
+TEST_F(AccessKnownIssueTest, KnownIssueCallsOfOneKeyShareAWriteBudget) {
+  // Each call stays below its own burst. Together they write 64 MB in a few seconds.
+  const std::string body = fmt::format(R"({{"metadata": "{}"}})", std::string(1000, 'x'));
+  bool is_limited = false;
+  for (int call_index = 0; call_index < 64 && !is_limited; ++call_index) {
+    for (int index = 0; index < 45; ++index) {
+      is_limited |= SendRequest({"PATCH", fmt::format("/v1/calls/call-{}/participants/{}", call_index, index),
+                                 "Bearer " + cluster_.GetEndpoints().keys.api_key, body})
+                        .status == 429;
+    }
+  }
+  ExpectKnownIssue("BUDGET-1", is_limited);
 }
 
 TEST_F(AccessKnownIssueTest, DeletedRecordingStaysDeletedAfterARestoreWithoutItsDisks) {

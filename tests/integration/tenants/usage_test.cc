@@ -277,6 +277,7 @@ class CellUsageTest : public TenantFixture<CellTest> {
 };
 
 TEST_F(CellUsageTest, KeepsAllUsageOfARetiredCell) {
+  token_lifetime_ = 1h;
   RunMeeting(kUsNode, "acme~call");
   ASSERT_TRUE(world_.RunUntil([&] { return ListHomes("acme~call").empty(); }, 2 * kHeadRetention));
   // As if the node that has added the call to the totals had failed before it copied them.
