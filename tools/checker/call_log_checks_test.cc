@@ -171,7 +171,8 @@ class HostedCallLogCheckTest : public CallLogCheckTest {
     AddLeftEvent(end, "alice", kAlice, reason);
     AddEvent(end + 5s, "call.ended", R"("reason":"empty")");
     for (size_t index = first_index; index < history_.webhooks.size(); ++index)
-      Replace(index, R"("call_id":"call")", fmt::format(R"("call_id":"{}")", call_id));
+      Replace(index, R"("call_id":"call")",
+              fmt::format(R"("call_id":"{}","time_us":{})", call_id, history_.webhooks[index].time / 1us));
   }
   void Replace(size_t request_index, std::string_view text, const std::string& replacement) {
     std::string& body = history_.webhooks.at(request_index).body;

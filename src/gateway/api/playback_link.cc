@@ -32,7 +32,8 @@ Status VerifyPlaybackToken(std::string_view token, const RecordingId& recording_
   int64_t expiry_s = 0;
   uint32_t issuer_id = 0;
   const char* const end = token.data() + token.size();
-  if (const char* rest = std::from_chars(token.data(), end, expiry_s).ptr; rest != end && *rest == 'k')
+  if (const char* rest = std::from_chars(token.data(), token.data() + token.size(), expiry_s).ptr;
+      rest != end && *rest == 'k')
     std::from_chars(rest + 1, end, issuer_id);
   const bool is_authentic = key.VerifyWithAnyKey([&](const std::string& candidate) {
     return AreEqualInConstantTime(AsBytes(token),
