@@ -7,6 +7,8 @@ namespace {
 
 // A join waits for it, and so does a removal.
 constexpr TimeDelta kMaxWriteSpacing = 100ms;
+// A measurement takes time in proportion to the call's size.
+constexpr TimeDelta kMeasurementInterval = 100ms;
 
 TimeDelta GetWriteDuration(size_t size) {
   return TimeDelta(1s) * static_cast<int64_t>(size) / static_cast<int64_t>(WriteBudget::kRate);
@@ -52,7 +54,7 @@ void WriteBudget::AddWrites(const std::vector<MetadataWrite>& writes, Timestamp 
   for (const MetadataWrite& write : writes)
     size += write.key.size() + (write.value ? write.value->size() : 0);
   zero_excess_time_ = std::max(zero_excess_time_, now) + GetWriteDuration(size);
-  if (GetExcess(now) >= kPacingExcess)
+  if (GetExcess(now) >= kPacingExcess + GetSessionAllowance())
     next_write_time_ = now + std::min(GetWriteDuration(size), kMaxWriteSpacing);
 }
 
@@ -60,9 +62,21 @@ size_t WriteBudget::GetExcess(Timestamp now) const {
   return std::max(zero_excess_time_ - now, TimeDelta()) * static_cast<int64_t>(kRate) / 1s;
 }
 
-Status WriteBudget::CheckCommand(const CallRecord& record, const CallCommand& command, Timestamp now) const {
-  const std::optional<size_t> max_excess = FindMaxExcess(record, command);
+void WriteBudget::MeasureSessions(const CallRecord& record, Timestamp now) {
+  if (now < next_measurement_time_) return;
+  next_measurement_time_ = now + kMeasurementInterval;
+  size_t size = 0;
+  for (const auto& [participant_id, session] : record.GetSessions()) {
+    if (!session.timeout) size += kSessionSize + (session.dialog ? session.dialog->ciphertext.size() : 0);
+  }
+  peak_session_size_ = std::max(peak_session_size_, size);
+}
+
+Status WriteBudget::CheckCommand(const CallRecord& record, const CallCommand& command, Timestamp now) {
   const size_t excess = GetExcess(now);
+  if (excess >= kPatchExcess) MeasureSessions(record, now);
+  std::optional<size_t> max_excess = FindMaxExcess(record, command);
+  if (max_excess) *max_excess += GetSessionAllowance();
   if (!max_excess || excess < *max_excess) return kOk;
   return Error{
       ErrorCode::kResourceExhausted,

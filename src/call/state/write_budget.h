@@ -21,15 +21,25 @@ class WriteBudget {
   static constexpr size_t kMaxChangeExcess = 12 << 20;
   // From this one, so are joins and starts.
   static constexpr size_t kMaxExcess = 16 << 20;
+  // The last three grow by this multiple of the peak size of the call's sessions. A room writes its dialog
+  // three times in one join, and all rooms of an event may have to dial twice.
+  static constexpr size_t kSessionWriteCount = 8;
+  // Assumed for a session besides its dialog.
+  static constexpr size_t kSessionSize = 512;
 
   void AddWrites(const std::vector<MetadataWrite>& writes, Timestamp now);
   size_t GetExcess(Timestamp now) const;
   // The earliest time of the next transaction, unless the last one was full.
   Timestamp GetNextWriteTime() const { return next_write_time_; }
   // Accepts every command that restricts, stops or ends something, and those of the cluster itself.
-  Status CheckCommand(const CallRecord& record, const CallCommand& command, Timestamp now) const;
+  Status CheckCommand(const CallRecord& record, const CallCommand& command, Timestamp now);
 
  private:
+  void MeasureSessions(const CallRecord& record, Timestamp now);
+  size_t GetSessionAllowance() const { return kSessionWriteCount * peak_session_size_; }
+
+  size_t peak_session_size_ = 0;
+  Timestamp next_measurement_time_;
   Timestamp zero_excess_time_;
   Timestamp next_write_time_;
 };

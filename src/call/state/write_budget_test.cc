@@ -90,6 +90,32 @@ TEST_F(WriteBudgetTest, RefusesEachKindFromItsExcessOn) {
   EXPECT_TRUE(check(2 * WriteBudget::kMaxExcess, {LeaveCall()}));
 }
 
+TEST_F(WriteBudgetTest, AdmitsAllRoomsOfALargeEventTwiceAndStillRefusesAFlood) {
+  constexpr int kRoomCount = 4000;
+  constexpr size_t kDialogSize = 3000;
+  for (int index = 0; index < 2 * kRoomCount;) {
+    std::vector<std::shared_ptr<Outcome>> outcomes;
+    for (int count = 0; count < 100; ++count, ++index) {
+      JoinCall join = CreateJoin(index + 1, fmt::format("room-{}", index % kRoomCount));
+      join.dialog = StoredDialog{.ciphertext = std::string(kDialogSize, 'x')};
+      outcomes.push_back(first_.Request({join}));
+    }
+    ASSERT_TRUE(world_.RunUntil([&] { return outcomes.back()->has_value(); }, 1s));
+    for (const std::shared_ptr<Outcome>& outcome : outcomes)
+      ASSERT_TRUE(outcome->value()) << "index=" << index;
+  }
+  EXPECT_GT(first_.metadata_store.written_size, WriteBudget::kMaxExcess);
+  EXPECT_TRUE(Execute(first_, CreateAdmission(0)));
+
+  const Timestamp now = first_.node.host.GetNow();
+  WriteBudget budget;
+  const size_t allowance =
+      WriteBudget::kSessionWriteCount * kRoomCount * (WriteBudget::kSessionSize + kDialogSize);
+  const std::vector<MetadataWrite> writes = {{"", std::string(1 << 20, 'x')}};
+  while (budget.GetExcess(now) < WriteBudget::kMaxExcess + allowance) budget.AddWrites(writes, now);
+  EXPECT_FALSE(budget.CheckCommand(*first_.store.FindRecord(), {CreateJoin(1'000'000, "alice")}, now));
+}
+
 TEST_F(WriteBudgetTest, AdmitsFiveThousandAtOnceAndThenRemoves) {
   std::vector<std::shared_ptr<Outcome>> outcomes;
   outcomes.reserve(5000);
