@@ -44,8 +44,10 @@ class FakeMembership : public Membership {
     loads_[self_.identity.id].is_refusing_renditions = is_refusing_renditions;
     loads_[self_.identity.id].unusable_slot_count = unusable_slot_count;
   }
-  void SetLocalLoadPercent(int load_percent, int capacity, int client_cost_percent) override {
+  void SetLocalLoadPercent(int load_percent, int reserved_percent, int capacity,
+                           int client_cost_percent) override {
     loads_[self_.identity.id].load_percent = load_percent;
+    loads_[self_.identity.id].reserved_percent = reserved_percent;
     loads_[self_.identity.id].capacity = capacity;
     loads_[self_.identity.id].client_cost_percent = client_cost_percent;
   }

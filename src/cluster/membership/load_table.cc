@@ -25,7 +25,9 @@ void LoadTable::UpdateLoad(NodeId node_id, NodeLoad load) {
         std::abs(int64_t{load.client_cost_percent} - published.client_cost_percent) <=
             published.client_cost_percent / 4 &&
         std::abs(difference) <= published.participant_count / 8 &&
-        std::abs(load.load_percent - published.load_percent) <= GetLoadTolerance(published.load_percent)) {
+        std::abs(load.load_percent - published.load_percent) <= GetLoadTolerance(published.load_percent) &&
+        std::abs(int64_t{load.reserved_percent} - published.reserved_percent) <=
+            GetLoadTolerance(published.load_percent)) {
       return;
     }
     loads_by_version_.erase(entry);

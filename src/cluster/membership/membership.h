@@ -86,7 +86,8 @@ class Membership {
   // The setters change one field each, since different components own them.
   virtual void SetLocalSlotsUsed(int slots_used, int provisional_slot_count) = 0;
   virtual void SetLocalParticipantCount(int participant_count) = 0;
-  virtual void SetLocalLoadPercent(int load_percent, int capacity, int client_cost_percent) = 0;
+  virtual void SetLocalLoadPercent(int load_percent, int reserved_percent, int capacity,
+                                   int client_cost_percent) = 0;
   virtual void SetLocalRefusals(bool is_refusing_clients, bool is_refusing_renditions,
                                 int unusable_slot_count) = 0;
   // Exact for the local node and zero for an unknown one. For others it is about 200 ms old, and the

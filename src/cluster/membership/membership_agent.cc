@@ -169,8 +169,10 @@ void MembershipAgent::SetLocalParticipantCount(int participant_count) {
   monitor_client_->GetLocalLoad().participant_count = participant_count;
 }
 
-void MembershipAgent::SetLocalLoadPercent(int load_percent, int capacity, int client_cost_percent) {
+void MembershipAgent::SetLocalLoadPercent(int load_percent, int reserved_percent, int capacity,
+                                          int client_cost_percent) {
   monitor_client_->GetLocalLoad().load_percent = load_percent;
+  monitor_client_->GetLocalLoad().reserved_percent = reserved_percent;
   monitor_client_->GetLocalLoad().capacity = capacity;
   monitor_client_->GetLocalLoad().client_cost_percent = client_cost_percent;
 }

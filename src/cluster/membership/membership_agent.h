@@ -71,7 +71,8 @@ class MembershipAgent : public Membership {
   bool HasCurrentView() const override { return view_follower_.IsCurrent(); }
   void SetLocalSlotsUsed(int slots_used, int provisional_slot_count) override;
   void SetLocalParticipantCount(int participant_count) override;
-  void SetLocalLoadPercent(int load_percent, int capacity, int client_cost_percent) override;
+  void SetLocalLoadPercent(int load_percent, int reserved_percent, int capacity,
+                           int client_cost_percent) override;
   void SetLocalRefusals(bool is_refusing_clients, bool is_refusing_renditions,
                         int unusable_slot_count) override;
   NodeLoad GetLoad(NodeId node_id) const override;

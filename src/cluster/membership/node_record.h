@@ -59,11 +59,14 @@ struct NodeLoad {
   int capacity = 0;
   // What a client costs on one of its cores, in percent of the assumed cost. Zero while it is nearly idle.
   int client_cost_percent = 0;
+  // The part of `load_percent` that new calls have reserved for participants who have not joined.
+  int reserved_percent = 0;
 
   double GetShare() const { return load_percent / 100.0; }
   bool operator==(const NodeLoad&) const = default;
   RONDE_SERIALIZE(slots_used, participant_count, load_percent, is_refusing_clients, is_refusing_renditions,
-                  unusable_slot_count, provisional_slot_count, capacity, client_cost_percent)
+                  unusable_slot_count, provisional_slot_count, capacity, client_cost_percent,
+                  reserved_percent)
 };
 
 }  // namespace ronde

@@ -34,18 +34,21 @@ ClusterCapacity MeasureClusterCapacity(const Membership& membership) {
   std::map<std::string_view, double> zone_capacities;
   double total_capacity = 0;
   double used_capacity = 0;
+  double growth_capacity = 0;
   double max_zone_capacity = 0;
   for (const NodeRecord& node : membership.GetSchedulableNodes()) {
     const double capacity = GetNodeCapacity(membership, node.identity.id);
     total_capacity += capacity;
     const NodeLoad load = membership.GetLoad(node.identity.id);
     used_capacity += capacity * load.GetShare();
+    growth_capacity += capacity * load.reserved_percent / 100;
     if (load.client_cost_percent > 0 &&
         (cluster.client_cost_percent == 0 || load.client_cost_percent < cluster.client_cost_percent))
       cluster.client_cost_percent = load.client_cost_percent;
     max_zone_capacity = std::max(max_zone_capacity, zone_capacities[node.zone] += capacity);
   }
   cluster.mean_load = used_capacity / total_capacity;
+  cluster.mean_growth_load = growth_capacity / total_capacity;
   // Two zones are what remains of three, since the control hosts need three to keep a majority. A reserve for
   // a second loss would refuse calls in a half-idle cluster, so the limit stays where it was.
   if (zone_capacities.size() == 2) cluster.reserved_share = 1.0 / 3;

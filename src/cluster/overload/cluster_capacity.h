@@ -14,7 +14,8 @@ struct ClusterCapacity {
   double GetAdmissionLimit(ClientPriority priority) const;
   double GetNodeAdmissionLimit(ClientPriority priority) const;
 
-  double mean_load = 0;  // Weighted by capacity.
+  double mean_load = 0;         // Weighted by capacity.
+  double mean_growth_load = 0;  // The part of it that new calls have reserved.
   double reserved_share = 0;
   // The lowest that a node has measured, or zero. See NodeLoad.
   int client_cost_percent = 0;

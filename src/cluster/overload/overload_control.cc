@@ -41,7 +41,8 @@ constexpr double kMaxAssumedCoreCount = 6;
 // time. Otherwise a burst would fill the node with parts of calls.
 constexpr double kMeanCallSize = 6;
 constexpr TimeDelta kCallGrowthDuration = 8s;
-// Likewise after each later participant, so that small calls do not hold room that they never use.
+// It fades over this time after each later participant, so that small calls do not hold room that they never
+// use.
 constexpr TimeDelta kMaxJoinInterval = 2s;
 // Most calls stay smaller than their reservations. So those may exceed the cluster's limit by this much, and
 // fill a node up to the second load.
@@ -100,6 +101,8 @@ constexpr TimeDelta kClusterCapacityLifetime = 200ms;
 
 constexpr std::array<std::string_view, 3> kClassNames = {"new_calls", "joins", "resumes"};
 
+int ToLoadPercent(double load) { return static_cast<int>(std::lround(100 * std::min(load, 2.0))); }
+
 }  // namespace
 
 OverloadControl::OverloadControl(Config config, Scheduler& scheduler, Membership& membership,
@@ -132,10 +135,10 @@ double OverloadControl::GetLinkShare(double bits_per_second) const {
 // A call's cost grows with the square of its size.
 double OverloadControl::NewCall::GetGrowthWeight(Timestamp now) const {
   const double missing_count = std::max(kMeanCallSize - client_count * client_count / kMeanCallSize, 0.0);
-  double remaining_share = 1 - ToSeconds(now - start_time) / ToSeconds(kCallGrowthDuration);
+  double remaining_share = 2 * (1 - ToSeconds(now - start_time) / ToSeconds(kCallGrowthDuration));
   if (client_count > 1)
     remaining_share = std::min(remaining_share, 1 - ToSeconds(now - join_time) / ToSeconds(kMaxJoinInterval));
-  return client_weight * missing_count * std::clamp(2 * remaining_share, 0.0, 1.0);
+  return client_weight * missing_count * std::clamp(remaining_share, 0.0, 1.0);
 }
 
 double OverloadControl::MeasureCoreCost() const {
@@ -195,7 +198,6 @@ std::optional<OverloadControl::Shortage> OverloadControl::FindShortage(ClientPri
   const Loads loads = PredictLoads(client_weight_);
   const Loads full_loads = GetLoads();
   const double full_load = std::max(full_loads.packet_path, full_loads.link);
-  const double reserved_load = full_load - std::max(loads.packet_path, loads.link);
   if (loads.packet_path > limit)
     return Shortage{"packet path", loads.packet_path, limit, packet_path_.GetUsage() <= cluster_limit};
   if (loads.link > limit)
@@ -209,7 +211,7 @@ std::optional<OverloadControl::Shortage> OverloadControl::FindShortage(ClientPri
   if (const double core_load = PredictCoreLoadAfterLoss(); core_load > kMaxCoreLoadAfterLoss)
     return Shortage{"cores after a zone's loss", core_load, kMaxCoreLoadAfterLoss};
   if (const double mean_load =
-          cluster.mean_load - (is_new_call ? std::min(reserved_load, kGrowthAllowance) : reserved_load);
+          cluster.mean_load - std::min(cluster.mean_growth_load, is_new_call ? kGrowthAllowance : HUGE_VAL);
       mean_load > cluster_limit) {
     return Shortage{
         "cluster", mean_load, cluster_limit,
@@ -421,7 +423,11 @@ void OverloadControl::TakeSample() {
   }
   if (was_shedding && !is_shedding) spdlog::info("the node sheds no more video");
   if ((is_shedding || was_shedding) && shedding_observer_) shedding_observer_();
-  membership_.SetLocalLoadPercent(static_cast<int>(std::lround(100 * std::min(GetNodeLoad(), 2.0))),
+  const int load_percent = ToLoadPercent(GetNodeLoad());
+  const Loads admitted_loads = PredictLoads(client_weight_);
+  const int admitted_percent =
+      ToLoadPercent(std::max({admitted_loads.packet_path, admitted_loads.link, is_shedding ? 1.0 : 0.0}));
+  membership_.SetLocalLoadPercent(load_percent, load_percent - admitted_percent,
                                   static_cast<int>(capacity_ * usage.available_core_share),
                                   static_cast<int>(100 * MeasureCoreCost() / kMinCoreCost));
   const int used_slot_count = membership_.GetLoad(membership_.GetSelf().identity.id).slots_used;

@@ -348,6 +348,29 @@ TEST_F(OverloadControlTest, EmptyNodeRefusesNewCallsWhileOthersCarryItsShare) {
   EXPECT_TRUE(control_->AdmitClient(ClientPriority::kResume, "call"));
 }
 
+TEST_F(OverloadControlTest, DiscountsTheReservationsOfOtherNodes) {
+  Start();
+  simulation::FakeMembership& membership = *cluster_->GetNode(0).membership;
+  const auto set_other_loads = [&](int load_percent, int reserved_percent) {
+    for (const uint32_t index : {1, 2})
+      membership.SetLoad(NodeId{index}, {.load_percent = load_percent, .reserved_percent = reserved_percent});
+    world_.RunFor(1s);
+  };
+  // The mean is 62%, of which 20 points are reserved.
+  set_other_loads(93, 30);
+  EXPECT_TRUE(control_->AdmitClient(ClientPriority::kNewCall, "call"));
+  // At 66%, the reservations exceed their allowance, and still hold room for joins.
+  set_other_loads(99, 30);
+  EXPECT_FALSE(control_->AdmitClient(ClientPriority::kNewCall, "call"));
+  EXPECT_TRUE(control_->AdmitClient(ClientPriority::kJoin, "call"));
+  set_other_loads(93, 0);
+  EXPECT_FALSE(control_->AdmitClient(ClientPriority::kJoin, "call"));
+
+  clients_.push_back(control_->AddClient(ClientPriority::kNewCall, "call", 10));
+  world_.RunFor(200ms);
+  EXPECT_NEAR(membership.GetLoad(NodeId{0}).reserved_percent, 9, 1);
+}
+
 TEST_F(OverloadControlTest, StallCausesNoRefusalAndNoShedding) {
   Start();
   OfferClients(ClientPriority::kNewCall, 3, 8s);
