@@ -90,6 +90,18 @@ TEST(MediaSampleTest, CallsWithoutMediaJoinAndHoldEncoderSlots) {
   EXPECT_EQ(GetFigure(metrics, "/without_media/rejoins_without_fault"), 0);
 }
 
+TEST(MediaSampleTest, RenditionsWithoutMediaAreNotReportedAsOverloaded) {
+  const boost::json::value metrics = SimulateSample(R"(
+[[calls]]
+name = "transcoded"
+count = 8
+members = { phone = 1, room = 1 }
+join_spread_s = 1
+)");
+  EXPECT_GT(GetFigure(metrics, "/encoder/slots_mean"), 16);
+  EXPECT_EQ(GetFigure(metrics, "/admission/clients_shed"), 0);
+}
+
 TEST(MediaSampleTest, ClientsWithoutMediaFailOver) {
   for (const std::string action : {"kill_node", "pause_node", "partition_node"}) {
     SCOPED_TRACE(action);

@@ -57,7 +57,7 @@ void Compositor::HandleTick() {
   // To follow a slow cluster clock, the timeline stands still for one tick, so its frames stay evenly spaced.
   const TimeDelta correction = clock_drift_.TakeCorrection(GetFrameInterval(format_));
   clock_offset_ += correction;
-  if (!output_.IsWriting() || correction < 0us) return;
+  if (!output_.IsWriting() || output_.IsEncoderSuspended() || correction < 0us) return;
   const bool is_skipped = std::exchange(is_picture_due_, true);
   if (is_skipped) environment_.counters.Increment("encoding_pictures_skipped");
   output_.AddMissedPictures(std::max<int64_t>(tick_count - 1, 0) + (is_skipped ? 1 : 0));

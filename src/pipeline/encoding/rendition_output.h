@@ -45,6 +45,7 @@ class RenditionOutput {
   void SetRecordingPaused(bool is_paused);
 
   bool IsReady() const { return IsWriting() && !is_encoding_; }
+  bool IsEncoderSuspended() const { return encoder_->IsSuspended(); }
   // Requires `IsReady`. Completes the stamp with the rendition, the writer and the epoch.
   void EncodePicture(Picture picture);
   // For pictures that were due, and for which the node had no time. A lower rate is reported to the

@@ -22,6 +22,8 @@ class ThinnedEncoder final : public VideoEncoder {
     poll_timer_.StartPeriodic(kPollInterval);
   }
 
+  bool IsSuspended() const override { return poll_timer_.IsRunning(); }
+
  private:
   const std::unique_ptr<VideoEncoder> encoder_;
   const std::function<bool()> has_media_;

@@ -104,6 +104,7 @@ void Transcoder::HandleFrame(const Frame& frame, const ImagePointer& image) {
 
 void Transcoder::QueuePicture(Picture picture) {
   skipped_picture_.reset();
+  if (output_.IsEncoderSuspended()) return;
   const Timestamp now = environment_.scheduler.GetNow();
   if (queue_.empty()) backlog_start_time_ = now;
   if (now - backlog_start_time_ > kMaxBacklogDuration) output_.AddMissedPictures(1);

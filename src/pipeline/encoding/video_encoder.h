@@ -34,6 +34,8 @@ class VideoEncoder {
   // Takes one picture at a time. The first frame is a keyframe, as is the one after an error. `on_frame` runs
   // later on the scheduler's thread, unless the encoder is destroyed first.
   virtual void EncodePicture(const Picture& picture, bool force_keyframe, FrameCallback on_frame) = 0;
+  // Whether it holds its picture on purpose, so that the pictures which are due meanwhile are not missed.
+  virtual bool IsSuspended() const { return false; }
 };
 
 using VideoEncoderFactory =
