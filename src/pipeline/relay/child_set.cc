@@ -7,8 +7,9 @@ namespace {
 
 // Three refresh intervals. Until then, a child whose unsubscribe message was lost costs bandwidth.
 constexpr int kExpiryTicks = 16;
-// A second child in another region is kept for two refresh intervals. The move costs a keyframe.
-constexpr int kSecondCopyTicks = 10;
+// A second child in another region is kept until its second refresh, which arrives after 9 or 10 ticks of
+// this node. The move costs a keyframe.
+constexpr int kSecondCopyTicks = 9;
 
 }  // namespace
 
@@ -23,9 +24,9 @@ std::optional<NodeIdentity> ChildSet::AdmitChild(const NodeIdentity& node,
     child->node = std::max(child->node, node);
     child->ticks_since_refresh = 0;
     if (remote_region.empty() || child->age_ticks < kSecondCopyTicks) return std::nullopt;
-    // The earlier child in its region had failed for it, and has turned out to be alive.
+    // The earlier child in its region had failed for it, and has refreshed since.
     const auto earlier = std::find_if(children_.begin(), child, [&](const Child& other) {
-      return is_candidate(other) && other.ticks_since_refresh < kSecondCopyTicks / 2;
+      return is_candidate(other) && other.ticks_since_refresh < kSecondCopyTicks;
     });
     if (earlier == child) return std::nullopt;
     const NodeIdentity parent = earlier->node;

@@ -35,5 +35,23 @@ TEST(ChildSetTest, KeepsSecondChildOfRegionOnlyIfTheFirstHasFailed) {
   }
 }
 
+TEST(ChildSetTest, RedirectsSecondChildAtItsSecondRefreshWhateverThePhaseOfTheFirst) {
+  constexpr int kRefreshTicks = 5;
+  for (int phase = 0; phase < kRefreshTicks; ++phase) {
+    ChildSet children;
+    EXPECT_FALSE(children.AdmitChild(MakeNode(10), {}, kMaxChildCount, "us"));
+    EXPECT_FALSE(children.AdmitChild(MakeNode(11), std::array{NodeId{10}}, kMaxChildCount, "us"));
+    std::optional<NodeIdentity> parent;
+    // Its first interval is a tick short, since it has subscribed between two of its ticks.
+    for (int tick = 1; tick < 2 * kRefreshTicks; ++tick) {
+      children.HandleTick();
+      if (tick % kRefreshTicks == kRefreshTicks - 1)
+        parent = children.AdmitChild(MakeNode(11), {}, kMaxChildCount, "us");
+      if (tick % kRefreshTicks == phase) children.AdmitChild(MakeNode(10), {}, kMaxChildCount, "us");
+    }
+    EXPECT_EQ(parent, MakeNode(10)) << "phase=" << phase;
+  }
+}
+
 }  // namespace
 }  // namespace ronde

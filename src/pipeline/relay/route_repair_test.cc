@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "pipeline/relay/relay_messages.h"
 #include "pipeline/relay/relay_test_support.h"
 
 namespace ronde {
@@ -62,6 +63,21 @@ TEST(RouteRepairTest, ReplacesRevokedParentAtOnce) {
   cluster.world.RunFor(100ms);
   EXPECT_LT(cluster.subscribers[2].FindKeyframeTime(fault_time), fault_time + 50ms);
   EXPECT_THAT(cluster.MeasureSentCopies(), ElementsAre(1, 0, 1, 0));
+}
+
+TEST(RouteRepairTest, DoesNotWaitForARevokedNodeToWhichItIsRedirected) {
+  RelayCluster cluster(3);
+  const StreamLocation location = cluster.AddPublisher(0).GetLocation();
+  const TestSubscriber& subscriber = cluster.AddSubscriber(2, location);
+  const NodeIdentity revoked_node = cluster.nodes.GetNode(1).membership->GetSelf().identity;
+  cluster.CrashNode(1);
+  cluster.nodes.RevokeNode(1);
+  cluster.world.RunFor(1s);
+  const Timestamp redirect_time = cluster.world.GetNow();
+  cluster.nodes.GetNode(0).messenger->Send(NodeId{2},
+                                           RouteMessage{.location = location, .redirect_node = revoked_node});
+  cluster.world.RunFor(1s);
+  EXPECT_LT(subscriber.FindKeyframeTime(redirect_time), redirect_time + 100ms);
 }
 
 TEST(RouteRepairTest, ReplacesUnreachableParent) {

@@ -52,7 +52,10 @@ void UpstreamLink::HandleRoute(const NodeIdentity& sender, const RouteMessage& m
   // These refusals end with the timeout of a disconnected route, which limits the rate of attempts.
   if (message.location != location_ || ContainsNode(message.parent_route.ancestors, context_.self.id)) return;
   if (message.redirect_node) {
-    if (++redirect_count_ <= kMaxRedirectCount) SetParent(*message.redirect_node);
+    if (++redirect_count_ > kMaxRedirectCount) return;
+    SetParent(*message.redirect_node);
+    // A node of another cell learns of a revocation later than this one may have.
+    if (context_.membership.IsRevoked(parent_)) HandleNodeRevoked(parent_);
     return;
   }
   is_attaching_ = false;
