@@ -13,7 +13,7 @@ namespace {
 constexpr std::string_view kRoleKey = "partner_cell";
 constexpr TimeDelta kStepInterval = 100ms;
 // Adds to each takeover.
-constexpr TimeDelta kLeasePollInterval = 200ms;
+constexpr TimeDelta kLeasePollInterval = 100ms;
 constexpr TimeDelta kDirectoryPollInterval = 1s;
 // A fence needs an answer of the directory within this time. From half the fence's timeout on, each poll of
 // the lease asks for one.
@@ -104,6 +104,7 @@ Task<Status> PartnerCell::BeginTerm(CellRecord cell) {
 Task<Result<std::string>> PartnerCell::WatchLease(CellRecord cell) {
   Scheduler& scheduler = context_.scheduler;
   const std::string lease_key = GetCellLeaseKey(cell.id);
+  const std::string long_lease_key = GetLongCellLeaseKey(cell.id);
   const std::string verdict_key = GetVerdictKey(cell.id, cell.protection.term);
   // When the directory last answered, and since when it has not.
   Timestamp directory_time = Timestamp::min();
@@ -120,15 +121,18 @@ Task<Result<std::string>> PartnerCell::WatchLease(CellRecord cell) {
 
   std::optional<Revision> revision;
   Timestamp change_time = scheduler.GetNow();
+  // A node may have given itself a long lease when the term began.
+  Timestamp fence_time = change_time + kLongLeaseFenceTimeout;
+  Revision long_revision = 0;
   Timestamp read_error_time = Timestamp::min();
   WallTime read_time;
   while (context_.GetTable().FindCell(cell.id)->protection == cell.protection && IsResponsible()) {
     const Timestamp now = scheduler.GetNow();
-    if (now - change_time >= kCellFenceTimeout / 2) poll_directory();
-    MetadataTransaction transaction{.reads = {{lease_key}, {verdict_key}}};
-    if (revision && cell.protection.state == ProtectionState::kProtected &&
-        now - change_time >= kCellFenceTimeout && outage_time == Timestamp::max() &&
-        directory_time > now - kMaxDirectoryAnswerAge && read_error_time <= now - kRenewalGracePeriod) {
+    if (now >= fence_time - kCellFenceTimeout / 2) poll_directory();
+    MetadataTransaction transaction{.reads = {{lease_key}, {verdict_key}, {long_lease_key}}};
+    if (revision && cell.protection.state == ProtectionState::kProtected && now >= fence_time &&
+        outage_time == Timestamp::max() && directory_time > now - kMaxDirectoryAnswerAge &&
+        read_error_time <= now - kRenewalGracePeriod) {
       // Without the directory no takeover follows, and the fence would only keep the cell from returning.
       transaction.conditions = {{verdict_key, 0}, {lease_key, *revision}};
       transaction.writes = {{verdict_key, std::string(kFencedVerdict)}};
@@ -147,9 +151,14 @@ Task<Result<std::string>> PartnerCell::WatchLease(CellRecord cell) {
       if (revision) renewal_times_[cell.id] = read_time;
       revision = GetKeyRevision(response->reads[0]);
       change_time = scheduler.GetNow();
+      const Revision latest_long_revision = GetKeyRevision(response->reads.at(2));
+      const bool may_be_long = std::exchange(long_revision, latest_long_revision) != latest_long_revision ||
+                               response->reads[0].empty() || response->reads[0][0].value != kShortLeaseValue;
+      fence_time =
+          std::max(fence_time, change_time + (may_be_long ? kLongLeaseFenceTimeout : kCellFenceTimeout));
     }
     if (response) read_time = request_time;
-    const TimeDelta remaining = change_time + kCellFenceTimeout - scheduler.GetNow();
+    const TimeDelta remaining = fence_time - scheduler.GetNow();
     const TimeDelta delay = remaining > 0us ? std::min(remaining, kLeasePollInterval) : kLeasePollInterval;
     co_await SleepFor(scheduler, delay);
   }

@@ -9,11 +9,16 @@
 namespace ronde {
 namespace {
 
-constexpr TimeDelta kRenewalInterval = 500ms;
-constexpr TimeDelta kRenewalTimeout = 200ms;
+constexpr TimeDelta kRenewalInterval = 200ms;
+// After this time without a recent grant, the next monitor is asked. A later grant still counts.
+constexpr TimeDelta kAttemptInterval = 100ms;
+constexpr TimeDelta kRenewalTimeout = 500ms;
+// A grant is recent up to this age of its write.
+constexpr TimeDelta kMaxRecentWriteAge = 250ms;
 constexpr TimeDelta kRetryInterval = 50ms;
-// Outlasts the election of an etcd leader in the partner. A release makes the cell copy all its calls again.
-constexpr TimeDelta kReleaseDelay = 1s;
+// The release begins once the lease has this long to run. The time before it outlasts the election of an etcd
+// leader in the partner, since a release makes the cell copy all its calls again.
+constexpr TimeDelta kReleaseAllowance = 1s;
 // One attempt for each monitor. Attempts are counted so that a pause of this node ends no protection.
 constexpr int kMinFailureCount = 5;
 
@@ -82,6 +87,7 @@ void CellLease::HandleTableChange() {
     // The partner counts the cell's silence only from this node's confirmation of the term.
     if (latest.term > protection_->term) expiry_time_ = scheduler_.GetNow() + kCellLeaseDuration;
     protection_ = latest;
+    table_entries_.clear();
   }
   UpdateLimit();
 }
@@ -99,7 +105,7 @@ Task<bool> CellLease::RenewLease() {
   // All nodes begin with the same monitor, whose writes then serve them all.
   size_t monitor_index = 0;
   int failure_count = 0;
-  for (Timestamp failure_time;;) {
+  while (true) {
     // The remains of a cell that can serve nobody must not keep its calls from moving.
     if (FindProtection() == nullptr || !membership_.HasNodeLease()) {
       failure_count = 0;
@@ -107,48 +113,73 @@ Task<bool> CellLease::RenewLease() {
       co_await SleepFor(scheduler_, delay);
       continue;
     }
-    const CellLeaseRenewal renewal{table_.GetSelf().id, protection_->term};
     const Timestamp send_time = scheduler_.GetNow();
-    Channel<Result<CellLeaseGrant>> grants;
-    if (const CellRecord* partner = table_.FindCell(protection_->partner)) {
-      const std::vector<SocketAddress>& addresses = partner->monitor_addresses;
-      messenger_.Call(addresses[monitor_index % addresses.size()], renewal, kRenewalTimeout,
-                      grants.CreateCallback());
-    } else {
-      grants.CreateCallback()(Error{ErrorCode::kUnavailable, "the cell table lacks the partner"});
-    }
-    const Result<CellLeaseGrant> grant = co_await grants.Receive();
-    if (grant) {
+    SendRenewal(monitor_index);
+    co_await SleepFor(scheduler_, kAttemptInterval);
+    if (expiry_time_ >= send_time + kCellLeaseDuration - kMaxRecentWriteAge) {
       failure_count = 0;
-      if (grant->is_released) released_term_ = std::max(released_term_, renewal.term);
-      if (protection_ && protection_->term == renewal.term)
-        expiry_time_ = std::max(expiry_time_, send_time + kCellLeaseDuration);
-      UpdateLimit();
-    } else {
-      ++monitor_index;
-      if (failure_count++ == 0) failure_time = send_time;
-      if (failure_count >= kMinFailureCount && scheduler_.GetNow() - failure_time >= kReleaseDelay)
-        RequestRelease(grant.GetError().message);
+      table_entries_.clear();
+      const TimeDelta delay = kRenewalInterval - kAttemptInterval;
+      co_await SleepFor(scheduler_, delay);
+      continue;
     }
-    const TimeDelta delay = send_time + (grant ? kRenewalInterval : kRetryInterval) - scheduler_.GetNow();
-    if (delay > 0us) co_await SleepFor(scheduler_, delay);
+    ++monitor_index;
+    if (++failure_count == 1) PrepareRelease();
+    if (failure_count >= kMinFailureCount && expiry_time_ <= scheduler_.GetNow() + kReleaseAllowance &&
+        !is_preparing_release_)
+      RequestRelease(renewal_error_.empty() ? "no monitor of the partner has granted the lease"
+                                            : renewal_error_);
   }
+}
+
+void CellLease::SendRenewal(size_t monitor_index) {
+  const CellLeaseRenewal renewal{table_.GetSelf().id, protection_->term, /*is_short=*/true};
+  const CellRecord* partner = table_.FindCell(protection_->partner);
+  if (partner == nullptr) {
+    renewal_error_ = "the cell table lacks the partner";
+    return;
+  }
+  const std::vector<SocketAddress>& addresses = partner->monitor_addresses;
+  messenger_.Call(addresses[monitor_index % addresses.size()], renewal, kRenewalTimeout,
+                  guard_.Bind(std::bind_front(&CellLease::HandleGrant, this, renewal, scheduler_.GetNow())));
+}
+
+void CellLease::HandleGrant(const CellLeaseRenewal& renewal, Timestamp send_time,
+                            const Result<CellLeaseGrant>& grant) {
+  renewal_error_ = grant ? "" : grant.GetError().message;
+  if (!grant) return;
+  if (grant->is_released) released_term_ = std::max(released_term_, renewal.term);
+  if (protection_ && protection_->term == renewal.term) {
+    const Timestamp write_time = send_time - grant->write_age.value_or(kLeaseGrantWindow);
+    expiry_time_ = std::max(expiry_time_, write_time + kCellLeaseDuration);
+  }
+  UpdateLimit();
+}
+
+void CellLease::PrepareRelease() {
+  if (std::exchange(is_preparing_release_, true)) return;
+  directory_.ExecuteTransaction({.reads = {{std::string(kDirectoryTableKey)}}},
+                                guard_.Bind([this](Result<MetadataResponse> response) {
+                                  is_preparing_release_ = false;
+                                  if (response) table_entries_ = std::move(response->reads.at(0));
+                                }));
 }
 
 void CellLease::RequestRelease(std::string_view cause) {
   if (FindProtection() == nullptr || std::exchange(is_releasing_, true)) return;
-  tasks_.AddTask(EndProtection(directory_, table_.GetSelf().id, protection_->term),
-                 [this, own = *protection_, cause = std::string(cause)](const Result<CellRecord>& cell) {
-                   is_releasing_ = false;
-                   // The node need not wait for the table's copy, since the cell's etcd may be down too.
-                   if (!cell || cell->protection.IsLost() || cell->protection.loss_count != own.loss_count ||
-                       !cell->protection.IsLaterThan(own) || released_term_ >= own.term)
-                     return;
-                   released_term_ = own.term;
-                   counters_.Increment("cell_protections_ended");
-                   spdlog::warn("event=cell_protection_ended term={} cause={:?}", own.term, cause);
-                   UpdateLimit();
-                 });
+  tasks_.AddTask(
+      EndProtection(directory_, table_.GetSelf().id, protection_->term, std::exchange(table_entries_, {})),
+      [this, own = *protection_, cause = std::string(cause)](const Result<CellRecord>& cell) {
+        is_releasing_ = false;
+        // The node need not wait for the table's copy, since the cell's etcd may be down too.
+        if (!cell || cell->protection.IsLost() || cell->protection.loss_count != own.loss_count ||
+            !cell->protection.IsLaterThan(own) || released_term_ >= own.term)
+          return;
+        released_term_ = own.term;
+        counters_.Increment("cell_protections_ended");
+        spdlog::warn("event=cell_protection_ended term={} cause={:?}", own.term, cause);
+        UpdateLimit();
+      });
 }
 
 }  // namespace ronde

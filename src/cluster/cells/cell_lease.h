@@ -32,6 +32,10 @@ class CellLease {
   Task<bool> ReadFirstTerm();
   void HandleTableChange();
   Task<bool> RenewLease();
+  void SendRenewal(size_t monitor_index);
+  void HandleGrant(const CellLeaseRenewal& renewal, Timestamp send_time, const Result<CellLeaseGrant>& grant);
+  // Reads the directory's table, so that a release takes only one transaction.
+  void PrepareRelease();
   // After a takeover, what an incarnation remembers of calls is void, and other cells count it as revoked.
   Task<bool> RevokeSelf();
 
@@ -46,8 +50,13 @@ class CellLease {
   Timestamp expiry_time_ = Timestamp::min();
   uint32_t released_term_ = 0;
   bool is_releasing_ = false;
+  bool is_preparing_release_ = false;
+  // From `PrepareRelease`. A release uses them once.
+  std::vector<MetadataEntry> table_entries_;
+  std::string renewal_error_;
   Registration table_observer_;
   TaskSet tasks_;
+  CallbackGuard guard_;
 };
 
 }  // namespace ronde

@@ -71,6 +71,7 @@ inline std::string GetWitnessKey(std::string_view cell_name) {
 inline std::string GetCellLeaseKey(CellId cell_id) {
   return fmt::format("/ronde/cells/leases/{}", ToInteger(cell_id));
 }
+inline std::string GetLongCellLeaseKey(CellId cell_id) { return GetCellLeaseKey(cell_id) + "/long"; }
 inline std::string GetVerdictKey(CellId cell_id, uint32_t term) {
   return fmt::format("/ronde/cells/verdicts/{}/{}", ToInteger(cell_id), term);
 }

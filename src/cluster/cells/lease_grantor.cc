@@ -15,45 +15,47 @@ LeaseGrantor::LeaseGrantor(Scheduler& scheduler, Messenger& messenger, MetadataS
 void LeaseGrantor::HandleRenewal(const CellLeaseRenewal& renewal, Responder responder) {
   // Bounds the writes while etcd does not answer.
   constexpr TimeDelta kMinAttemptInterval = 20ms;
+  // A write's age shortens the leases that rest on it.
+  constexpr TimeDelta kWriteInterval = 125ms;
   const Timestamp now = scheduler_.GetNow();
-  Lease& lease = leases_[renewal.cell];
+  Lease& lease = GetLease(renewal);
   if (renewal.term > lease.term) lease = {renewal.term};
   if (renewal.term < lease.term) return responder(Error{ErrorCode::kUnavailable, "the term has ended"});
   if (lease.write_time > now - kLeaseGrantWindow) {
-    responder(CellLeaseGrant());
-    if (lease.attempt_time <= now - kLeaseGrantWindow / 2) WriteLeaseKey(renewal, [](const auto&) {});
+    responder(CellLeaseGrant{.write_age = now - lease.write_time});
+    if (lease.attempt_time <= now - kWriteInterval) WriteLeaseKey(renewal, [](const auto&) {});
   } else if (lease.attempt_time <= now - kMinAttemptInterval) {
     WriteLeaseKey(renewal, std::move(responder));
   } else {
     scheduler_.ScheduleTask(
-        now + kMinAttemptInterval, guard_.Bind([this, renewal, responder = std::move(responder)] {
-          const Lease& current = leases_[renewal.cell];
+        now + kMinAttemptInterval, guard_.Bind([this, renewal, now, responder = std::move(responder)] {
+          const Lease& current = GetLease(renewal);
           if (current.term == renewal.term && current.write_time > scheduler_.GetNow() - kLeaseGrantWindow)
-            return responder(CellLeaseGrant());
+            return responder(CellLeaseGrant{.write_age = std::max(now - current.write_time, 0us)});
           responder(Error{ErrorCode::kUnavailable, "the lease key is not written yet"});
         }));
   }
 }
 
 void LeaseGrantor::WriteLeaseKey(const CellLeaseRenewal& renewal, Responder responder) {
-  const Timestamp now = leases_[renewal.cell].attempt_time = scheduler_.GetNow();
+  const Timestamp now = GetLease(renewal).attempt_time = scheduler_.GetNow();
   const std::string verdict_key = GetVerdictKey(renewal.cell, renewal.term);
+  MetadataTransaction transaction{.conditions = {{verdict_key, 0}},
+                                  .writes = {{GetCellLeaseKey(renewal.cell), std::string(kShortLeaseValue)}},
+                                  .reads = {{verdict_key}}};
+  if (!renewal.is_short) transaction.writes.push_back({GetLongCellLeaseKey(renewal.cell), ""});
   cell_store_.ExecuteTransaction(
-      {.conditions = {{verdict_key, 0}},
-       .writes = {{GetCellLeaseKey(renewal.cell), ""}},
-       .reads = {{verdict_key}}},
-      guard_.Bind(
-          [this, renewal, now, responder = std::move(responder)](const Result<MetadataResponse>& response) {
-            if (!response) return responder(response.GetError());
-            if (!response->conditions_held) {
-              if (response->reads.at(0).at(0).value == kReleasedVerdict)
-                return responder(CellLeaseGrant{true});
-              return responder(Error{ErrorCode::kUnavailable, "the partner has fenced the cell"});
-            }
-            if (Lease& lease = leases_[renewal.cell]; lease.term == renewal.term)
-              lease.write_time = std::max(lease.write_time, now);
-            responder(CellLeaseGrant());
-          }));
+      std::move(transaction), guard_.Bind([this, renewal, now, responder = std::move(responder)](
+                                              const Result<MetadataResponse>& response) {
+        if (!response) return responder(response.GetError());
+        if (!response->conditions_held) {
+          if (response->reads.at(0).at(0).value == kReleasedVerdict) return responder(CellLeaseGrant{true});
+          return responder(Error{ErrorCode::kUnavailable, "the partner has fenced the cell"});
+        }
+        if (Lease& lease = GetLease(renewal); lease.term == renewal.term)
+          lease.write_time = std::max(lease.write_time, now);
+        responder(CellLeaseGrant{.write_age = 0us});
+      }));
 }
 
 }  // namespace ronde

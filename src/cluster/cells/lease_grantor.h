@@ -22,12 +22,14 @@ class LeaseGrantor {
     Timestamp attempt_time = Timestamp::min();
   };
 
+  Lease& GetLease(const CellLeaseRenewal& renewal) { return leases_[{renewal.cell, renewal.is_short}]; }
   void HandleRenewal(const CellLeaseRenewal& renewal, Responder responder);
   void WriteLeaseKey(const CellLeaseRenewal& renewal, Responder responder);
 
   Scheduler& scheduler_;
   MetadataStore& cell_store_;
-  std::map<CellId, Lease> leases_;
+  // By cell and `CellLeaseRenewal::is_short`.
+  std::map<std::pair<CellId, bool>, Lease> leases_;
   Registration handler_;
   CallbackGuard guard_;
 };

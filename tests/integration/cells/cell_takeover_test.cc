@@ -2,6 +2,7 @@
 
 #include "call/home/claim_sweeper.h"
 #include "call/state/call_copy.h"
+#include "cluster/cells/cell_lease_protocol.h"
 #include "server/node/node_incarnation.h"
 #include "testing/known_issue.h"
 #include "testing/simulated_io/seed_count_test_support.h"
@@ -645,8 +646,9 @@ TEST_F(CellTakeoverTest, IsNotFencedForTheOutageOfItsPartnersEtcd) {
 }
 
 TEST_F(CellTakeoverTest, ReturnsWithoutTheDirectoryIfThatFailsBeforeTheFence) {
+  world_.RunFor(kLongLeaseFenceTimeout);
   cluster_.KillCell(0);
-  world_.RunFor(3s);
+  world_.RunFor(kCellFenceTimeout - 800ms);
   cluster_.SetDirectoryKilled(true);
   world_.RunFor(5s);
   cluster_.RestartCell(0);
