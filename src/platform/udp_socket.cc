@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <array>
 
-#include "base/io/stale_input_filter.h"
+#include "base/io/stale_media_filter.h"
 #include "platform/checksum_offload.h"
 #include "platform/link_probe.h"
 #include "platform/native_address.h"
@@ -17,24 +17,12 @@ namespace {
 constexpr size_t kBatchSize = 64;
 constexpr size_t kPrefetchedMessageCount = 16;
 constexpr size_t kDatagramOverhead = 28;  // IPv4 and UDP.
-// Audio, feedback and consent checks fit this size. They are dropped only at this age, which is below a
-// client's timeout.
-constexpr size_t kMaxEssentialDatagramSize = 300;
-constexpr TimeDelta kMaxEssentialDatagramAge = 450ms;
-// A client's packet that is dropped costs a retransmission or a keyframe. So it may wait this much longer
-// than a peer's, which gives shedding the time to shorten the queue.
-constexpr TimeDelta kExtraQueueDelay = 200ms;
 // Less than the lease that a healthy node has left.
 constexpr TimeDelta kMaxOutputAge = 250ms;
 constexpr size_t kMaxDatagramSize = 2048;
 constexpr size_t kMaxGroMessageSize = 65536;
 // Queued bytes that force a send. A larger buffer would leave the L2 cache before the kernel copies it.
 constexpr size_t kMaxSendBufferSize = 256 << 10;
-
-// Everything but RTP and RTCP is a handshake (RFC 7983, section 7).
-bool IsEssential(ByteView datagram) {
-  return datagram.size() <= kMaxEssentialDatagramSize || datagram[0] < 128;
-}
 
 template <size_t kSize>
 struct alignas(cmsghdr) ControlBuffer {
@@ -275,11 +263,8 @@ class UdpSocket final : public DatagramSocket {
     const MutableByteView payload(static_cast<uint8_t*>(header.msg_iov->iov_base), message.msg_len);
     const TimeDelta age = loop_.GetNow() - last_arrival_time_;
     loop_.GetMeter().queue_delay_us.Add(age.count());
-    if (drops_stale_datagrams_ &&
-        stale_input_filter_.ShouldDrop(last_arrival_time_ + kExtraQueueDelay, loop_.GetNow()) &&
-        (!IsEssential(payload) || age > kMaxEssentialDatagramAge)) {
+    if (drops_stale_datagrams_ && stale_media_filter_.ShouldDrop(payload, last_arrival_time_, loop_.GetNow()))
       return counters_.Increment("udp_stale_datagrams");
-    }
     const SocketAddress source = FromNativeAddress(*static_cast<NativeAddress*>(header.msg_name));
     for (size_t offset = 0; offset < payload.size() && is_alive && receiver_; offset += segment_size) {
       const std::shared_ptr<Receiver> receiver = receiver_;  // The call may replace it or destroy the socket.
@@ -297,7 +282,7 @@ class UdpSocket final : public DatagramSocket {
   const bool drops_stale_output_;
   // Without checksum offload, Linux 7.3 gives the segments of a GSO message wrong checksums after NAT.
   const bool is_gso_enabled_;
-  StaleInputFilter stale_input_filter_;
+  StaleMediaFilter stale_media_filter_;
   const std::shared_ptr<bool> is_alive_ = std::make_shared<bool>(true);
 
   std::shared_ptr<Receiver> receiver_;

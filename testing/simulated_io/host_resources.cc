@@ -80,17 +80,23 @@ std::optional<TimeDelta> HostResources::EnqueuePackets(size_t packet_count) {
   return packet_queue_.AddJob(now, ToCost(static_cast<double>(packet_count) / *capacity_.packet_rate)) - now;
 }
 
-bool HostResources::ReceiveDatagram(uint16_t port, size_t size, Timestamp arrival_time) {
+bool HostResources::MustQueueMessage(uint16_t port, Timestamp arrival_time) const {
+  return port != capacity_.peer_port && capacity_.media_thread_count == 0 &&
+         (media_messages_.is_scheduled || event_queue_.GetNow() - arrival_time > kMaxBackgroundDuration);
+}
+
+bool HostResources::ReceiveDatagram(uint16_t port, ByteView datagram, size_t nominal_size,
+                                    Timestamp arrival_time) {
   const Timestamp now = event_queue_.GetNow();
   const bool is_media_port = port != capacity_.peer_port;
   if (is_media_port) arrival_time -= media_threads_.GetBacklog(now);
   total_queue_delay_ += now - arrival_time;
   ++received_count_;
-  const bool is_stale =
-      (is_media_port ? stale_media_filter_ : stale_peer_filter_).ShouldDrop(arrival_time, now);
+  const bool is_stale = is_media_port ? stale_media_filter_.ShouldDrop(datagram, arrival_time, now)
+                                      : stale_peer_filter_.ShouldDrop(arrival_time, now);
   if (is_stale && is_media_port) return false;
   HostUsage work;
-  work.AddReceivedDatagrams(is_media_port, is_stale ? kStaleDatagramCostShare : 1, size);
+  work.AddReceivedDatagrams(is_media_port, is_stale ? kStaleDatagramCostShare : 1, nominal_size);
   AddWork(work);
   return true;
 }
@@ -102,27 +108,33 @@ void HostResources::SendStreamMessage(size_t size) {
 }
 
 void HostResources::ReceiveStreamMessage(size_t size, std::function<void()> handle_message) {
-  stream_messages_.emplace_back(size, std::move(handle_message));
-  if (!std::exchange(is_stream_task_scheduled_, true))
-    host_.ScheduleTask(event_queue_.GetNow(), [this] { HandleStreamMessages(); });
-}
-
-void HostResources::HandleStreamMessages() {
-  const Timestamp now = event_queue_.GetNow();
-  while (!stream_messages_.empty()) {
-    const Timestamp busy_end_time = main_thread_.AddJob(now, {});
-    if (busy_end_time > now + kMaxBackgroundDuration) {
-      host_.ScheduleTask(busy_end_time, [this] { HandleStreamMessages(); });
-      return;
-    }
-    const auto [size, handle_message] = std::move(stream_messages_.front());
-    stream_messages_.pop_front();
+  QueueTask(stream_messages_, [this, size, handle_message = std::move(handle_message)] {
     ++stream_message_count_;
     AddWork({.main_thread_seconds = kStreamMessageCost + size * kStreamReceiveCostPerByte,
              .received_bytes = size + kTcpHeaderSize});
     handle_message();
+  });
+}
+
+void HostResources::QueueTask(TaskQueue& queue, std::function<void()> task) {
+  queue.tasks.push_back(std::move(task));
+  if (!std::exchange(queue.is_scheduled, true))
+    host_.ScheduleTask(event_queue_.GetNow(), [this, &queue] { RunTasks(queue); });
+}
+
+void HostResources::RunTasks(TaskQueue& queue) {
+  const Timestamp now = event_queue_.GetNow();
+  while (!queue.tasks.empty()) {
+    const Timestamp busy_end_time = main_thread_.AddJob(now, {});
+    if (busy_end_time > now + kMaxBackgroundDuration) {
+      host_.ScheduleTask(busy_end_time, [this, &queue] { RunTasks(queue); });
+      return;
+    }
+    const std::function<void()> task = std::move(queue.tasks.front());
+    queue.tasks.pop_front();
+    task();
   }
-  is_stream_task_scheduled_ = false;
+  queue.is_scheduled = false;
 }
 
 Timestamp HostResources::AddWork(const HostUsage& work) {
@@ -186,8 +198,8 @@ void HostResources::DropBacklog() {
   for (ServiceQueue* queue : {&main_thread_, &media_threads_, &network_interface_, &packet_queue_})
     queue->DropBacklog();
   event_queue_.SetBusyUntil({});
-  is_stream_task_scheduled_ = false;
   std::exchange(stream_messages_, {});
+  std::exchange(media_messages_, {});
 }
 
 HostUsage HostResources::GetUsage() const {

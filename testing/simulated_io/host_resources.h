@@ -5,7 +5,7 @@
 
 #include "base/io/resource_usage.h"
 #include "base/io/scheduler.h"
-#include "base/io/stale_input_filter.h"
+#include "base/io/stale_media_filter.h"
 #include "testing/simulated_io/event_queue.h"
 #include "testing/simulated_io/service_queue.h"
 
@@ -52,8 +52,15 @@ class HostResources {
   std::optional<TimeDelta> EnqueuePackets(size_t packet_count);
   // Counts a message that the interface drops.
   void DropMessage(size_t size) { usage_.sent_bytes += static_cast<double>(size); }
-  // Returns false for a media datagram that has waited too long, as a real socket does.
-  bool ReceiveDatagram(uint16_t port, size_t size, Timestamp arrival_time);
+  // Whether a message must wait in the media socket, because the main thread reads that and is behind. As in
+  // `EventLoop`, that backlog delays neither timers nor the other sockets by more than a batch.
+  bool MustQueueMessage(uint16_t port, Timestamp arrival_time) const;
+  void QueueMediaMessage(std::function<void()> deliver_message) {
+    QueueTask(media_messages_, std::move(deliver_message));
+  }
+  // Returns false for a media datagram that has waited too long, as a real socket does. It costs as much as
+  // one of `nominal_size`.
+  bool ReceiveDatagram(uint16_t port, ByteView datagram, size_t nominal_size, Timestamp arrival_time);
   void SendStreamMessage(size_t size);
   // As in `EventLoop`, such messages are background tasks: they run in order, and yield to all other due
   // tasks every 5 ms.
@@ -74,9 +81,16 @@ class HostResources {
   uint64_t GetStreamMessageCount() const { return stream_message_count_; }
 
  private:
+  // Its tasks run in order, and yield to all other due tasks every 5 ms.
+  struct TaskQueue {
+    std::deque<std::function<void()>> tasks;
+    bool is_scheduled = false;
+  };
+
   // Returns when the work is done and its output has left.
   Timestamp AddWork(const HostUsage& work);
-  void HandleStreamMessages();
+  void QueueTask(TaskQueue& queue, std::function<void()> task);
+  void RunTasks(TaskQueue& queue);
 
   Scheduler& host_;
   EventQueue& event_queue_;
@@ -90,7 +104,7 @@ class HostResources {
   HostUsage background_rate_;
   Timestamp background_start_time_;
   double slowdown_factor_ = 1;
-  StaleInputFilter stale_media_filter_;
+  StaleMediaFilter stale_media_filter_;
   StaleInputFilter stale_peer_filter_;
   // Since the previous `MeasureResources`.
   Timestamp measurement_time_;
@@ -99,8 +113,8 @@ class HostResources {
   int64_t received_count_ = 0;
   double backlogged_bytes_ = 0;
   uint64_t stream_message_count_ = 0;
-  std::deque<std::pair<size_t, std::function<void()>>> stream_messages_;
-  bool is_stream_task_scheduled_ = false;
+  TaskQueue stream_messages_;
+  TaskQueue media_messages_;
 };
 
 }  // namespace ronde::simulation

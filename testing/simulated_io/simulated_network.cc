@@ -131,6 +131,13 @@ class SimulatedNetwork::Socket : public DatagramSocket {
   }
 
   static void DeliverBurst(SimulatedHost& host, const Burst& burst) {
+    HostResources* resources = host.GetResources();
+    if (resources != nullptr && resources->MustQueueMessage(burst.destination.port, burst.arrival_time))
+      return resources->QueueMediaMessage([&host, burst] { DeliverDatagrams(host, burst); });
+    DeliverDatagrams(host, burst);
+  }
+
+  static void DeliverDatagrams(SimulatedHost& host, const Burst& burst) {
     for (size_t offset = 0; offset < burst.data.size(); offset += burst.segment_size)
       DeliverDatagram(host, burst,
                       burst.data.subspan(offset, std::min(burst.segment_size, burst.data.size() - offset)));
@@ -143,8 +150,8 @@ class SimulatedNetwork::Socket : public DatagramSocket {
     const Socket* socket = network.FindSocket(host, burst.destination.port);
     if (socket == nullptr || host.GetNow() - burst.arrival_time > kMaxReceiveQueueDelay) return;
     HostResources* resources = host.GetResources();
-    if (resources != nullptr &&
-        !resources->ReceiveDatagram(burst.destination.port, GetNominalSize(datagram), burst.arrival_time))
+    if (resources != nullptr && !resources->ReceiveDatagram(burst.destination.port, datagram,
+                                                            GetNominalSize(datagram), burst.arrival_time))
       return;
     // The receiver may destroy its socket, and may modify the datagram, which a duplicate shares.
     const std::shared_ptr<Receiver> receiver = socket->receiver_;
