@@ -21,11 +21,13 @@ constexpr TimeDelta kMaxUnmarkedInterval = 150ms + GetFrameInterval(kCompositeFr
 // A longer interval without video needs a cause too.
 constexpr TimeDelta kMaxFrameInterval = kFreezeThreshold + GetFrameInterval(kCompositeFrameRate);
 
-// A node hands its renditions over when it drains, and when it cannot reach etcd while a monitor can.
+// A node hands its renditions over when it drains or is too slow, and when it cannot reach etcd while a
+// monitor can.
 bool CanCauseHandover(EventAction action) {
-  return action == EventAction::kDrainNode || action == EventAction::kPartitionMetadata ||
-         action == EventAction::kStallWatch || action == EventAction::kPartitionControl ||
-         action == EventAction::kImpairMetadata || action == EventAction::kStallMetadata;
+  return action == EventAction::kDrainNode || action == EventAction::kSlowNode ||
+         action == EventAction::kPartitionMetadata || action == EventAction::kStallWatch ||
+         action == EventAction::kPartitionControl || action == EventAction::kImpairMetadata ||
+         action == EventAction::kStallMetadata;
 }
 
 bool IsIntact(const ReadSegmentRecord& segment) {

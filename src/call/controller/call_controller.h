@@ -43,6 +43,9 @@ class CallController {
   const CallState& GetState() const { return state_; }
   CallDescription DescribeCall(const DescribeCallRequest& request) const;
   void HandleSpeakerClaim(ParticipantId participant_id);
+  void RelocateRendition(const RenditionKey& key, NodeIdentity node) {
+    renditions_.RelocateRendition(key, node);
+  }
   // Sends the message to every edge of the call.
   Status PublishData(const DataMessage& message);
   void HandleNodeRevoked(NodeIdentity node);

@@ -9,6 +9,7 @@
 #include "call/state/apply_command.h"
 #include "cluster/cells/call_directory.h"
 #include "pipeline/encoding/preemption_message.h"
+#include "pipeline/encoding/rendition_relocation.h"
 #include "recording/model/messages.h"
 
 namespace ronde {
@@ -91,6 +92,11 @@ ControllerService::ControllerService(const ControllerContext& context, Recording
       [this](const MessageSender&, const RenditionPreemptedMessage& message) {
         if (CallController* controller = FindController(message.call_id))
           controller->HandleRenditionPreempted(message.key);
+      }));
+  registrations_.push_back(messenger.RegisterHandler<RelocateRenditionMessage>(
+      [this](const MessageSender& sender, const RelocateRenditionMessage& message) {
+        if (CallController* controller = FindController(message.call_id))
+          controller->RelocateRendition(message.key, sender);
       }));
   registrations_.push_back(messenger.RegisterRequestHandler<RosterRequest>(
       [this](const MessageSender& sender, const RosterRequest& request, const auto& responder) {

@@ -145,6 +145,11 @@ void RenditionSet::RefreshRendition(const RenditionKey& key) {
     entry->second.supervisor->ScheduleRefresh();
 }
 
+void RenditionSet::RelocateRendition(const RenditionKey& key, NodeIdentity node) {
+  if (const auto entry = entries_.find(key); entry != entries_.end())
+    entry->second.supervisor->Relocate(node);
+}
+
 void RenditionSet::StopRendition(const RenditionKey& key, bool keeps_writer) {
   if (const auto entry = entries_.extract(key)) entry.mapped().supervisor->StopRendition(keeps_writer);
 }

@@ -55,6 +55,7 @@ class RenditionSet {
   void ApplyDemand(const RenditionDemand& demand);
   void HandleNodeRevoked(NodeIdentity node);
   void RefreshRendition(const RenditionKey& key);
+  void RelocateRendition(const RenditionKey& key, NodeIdentity node);
   // For a controller without a lease: applies `demand` only to the composite of its suspended writer.
   void ResumeRecording(const RenditionDemand& demand);
   void StopRendition(const RenditionKey& key, bool keeps_writer);

@@ -22,6 +22,10 @@ constexpr TimeDelta kErrorRetryInterval = 50ms;
 constexpr TimeDelta kHandoverYieldDuration = 3 * kRefreshInterval;
 // Bounds the requests of one placement when many controllers compete for the last slots.
 constexpr size_t kMaxCandidates = 8;
+// A rendition that would saturate any node must not visit all.
+constexpr TimeDelta kMinRelocationInterval = 10s;
+// Of the target's packet path.
+constexpr double kMaxRelocationLoad = 0.85;
 
 }  // namespace
 
@@ -59,6 +63,23 @@ void RenditionSupervisor::HandleNodeRevoked(NodeIdentity node) {
   guard_.CancelCallbacks();
   awaited_node_.reset();
   timer_.StartAfter({});
+}
+
+void RenditionSupervisor::Relocate(NodeIdentity node) {
+  const Membership& membership = context_.membership;
+  if (!specification_ || !location_ || location_->origin != node || successor_ ||
+      !membership.HasAuthority() || context_.scheduler.GetNow() < next_relocation_time_)
+    return;
+  std::vector<PlacementNode> nodes = ListPlacementNodes(membership, specification_->content.tiles);
+  std::erase_if(nodes, [&](const PlacementNode& other) {
+    return other.id == node.id || other.is_saturated ||
+           membership.GetLoad(other.id).GetShare() > kMaxRelocationLoad;
+  });
+  const std::vector<NodeId> candidates = RankCandidates(nodes);
+  if (candidates.empty()) return;
+  context_.counters.Increment("controller_rendition_relocations");
+  successor_ = candidates.front();
+  SendHandoverRequest();
 }
 
 void RenditionSupervisor::StopRendition(bool keeps_writer) {
@@ -143,6 +164,10 @@ void RenditionSupervisor::RequestHandover() {
     if (!AdmitHandover(/*has_free_slot=*/!candidates.empty())) return;
     successor_ = candidates.front();
   }
+  SendHandoverRequest();
+}
+
+void RenditionSupervisor::SendHandoverRequest() {
   StartRenditionRequest request = CreateRequest();
   request.predecessor = location_;
   context_.messenger.Call(
@@ -173,6 +198,7 @@ void RenditionSupervisor::HandleHandoverResponse(NodeId node_id,
   if (!response || response->outcome != StartOutcome::kStarted) return;
   guard_.CancelCallbacks();
   awaited_node_.reset();
+  next_relocation_time_ = context_.scheduler.GetNow() + kMinRelocationInterval;
   SetLocation(response->location);
   timer_.StartAfter({});
 }

@@ -45,6 +45,8 @@ class RenditionSupervisor {
   void HandleNodeRevoked(NodeIdentity node);
   // Sends the next request at once, or after the response that is awaited.
   void ScheduleRefresh();
+  // Hands the rendition over if it runs on `node`, which is saturated, and another node has room.
+  void Relocate(NodeIdentity node);
   // Frees the rendition's slot. Destroy this object afterwards.
   void StopRendition(bool keeps_writer);
 
@@ -72,6 +74,7 @@ class RenditionSupervisor {
   // Returns whether a successor may take a slot now. In a shortage, recordings get a head start. A recording
   // waits one refresh for a host that has only lost etcd.
   bool AdmitHandover(bool has_free_slot);
+  void SendHandoverRequest();
   void HandleHandoverResponse(NodeId node_id, const Result<StartRenditionResponse>& response);
   void HandleResponse(const Result<StartRenditionResponse>& response);
   void SetLocation(const StreamLocation& location);
@@ -108,7 +111,8 @@ class RenditionSupervisor {
   bool may_preempt_ = false;  // Of the current placement.
   // When a failover may place the rendition, after those of a higher priority.
   std::optional<Timestamp> failover_time_;
-  std::optional<Timestamp> handover_time_;   // The same for a handover.
+  std::optional<Timestamp> handover_time_;  // The same for a handover.
+  Timestamp next_relocation_time_ = Timestamp::min();
   std::optional<Timestamp> free_slot_time_;  // Since when each retry has seen a free slot.
   Timer timer_;
   CallbackGuard guard_;

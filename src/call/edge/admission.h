@@ -27,9 +27,18 @@ struct Admission {
   std::optional<WallTime> cutoff_time;  // Likewise. See `NewSession`.
   // The call's home when the token was issued, so that a resume needs no directory. Absent in a single cell.
   std::optional<CellId> home_cell;
+  // Of the last relocation, or later if an earlier one was recent.
+  std::optional<WallTime> relocation_time;
+
+  // A client that would saturate any node must not visit all. So saturated nodes may send it away twice in a
+  // row, and then once in 30 s.
+  bool MayRelocate(WallTime now) const { return !relocation_time || *relocation_time <= now; }
+  void RecordRelocation(WallTime now) {
+    relocation_time = relocation_time ? std::max(*relocation_time + 30s, now) : now;
+  }
 
   RONDE_SERIALIZE(composite_time_limit, call_id, participant, can_record, can_publish, composite_time_lead,
-                  home_cell)
+                  home_cell, relocation_time)
 };
 
 // A format of release 0.1.0 that contains an Admission.

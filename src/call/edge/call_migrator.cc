@@ -134,6 +134,7 @@ void CallMigrator::ConsolidateCall(const CallId& call_id, const LocalCall& call)
                      if (host == edges.end() || host->first == membership.GetSelf().identity.id) return;
                      const NodeRecord* target = membership.FindNode(host->first);
                      if (target == nullptr || !target->IsSchedulable() ||
+                         membership.GetLoad(host->first).is_refusing_clients ||
                          membership.GetLoad(host->first).GetShare() >= kMaxConsolidationLoad) {
                        return;
                      }
@@ -178,7 +179,9 @@ const NodeRecord* CallMigrator::SelectReturnedNode() {
     const NodeId node_id = std::next(return_times_.begin(), offset)->first;
     const NodeRecord* node = context_.membership.FindNode(node_id);
     const double load = context_.membership.GetLoad(node_id).GetShare();
-    if (node == nullptr || !node->IsSchedulable() || load >= min_load) continue;
+    if (node == nullptr || !node->IsSchedulable() || load >= min_load ||
+        context_.membership.GetLoad(node_id).is_refusing_clients)
+      continue;
     target = node;
     min_load = load;
   }

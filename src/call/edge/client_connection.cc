@@ -166,6 +166,7 @@ Status ClientConnection::Join(const JoinRequest& join) {
   Result<Admission> admission = AdmitClient(join, host_.token_key, context);
   if (!admission) return admission.GetError();
   admission_ = *std::move(admission);
+  has_signalling_connection_ = join.has_signalling_connection;
   uses_standby_ = join.uses_standby;
   if (context.remote_cells != nullptr && !join.resume && !lookup_start_time_) {
     StartCellPlacement(join);
@@ -258,7 +259,8 @@ Status ClientConnection::FindCallAndJoin(const JoinRequest& join) {
 Status ClientConnection::AdmitLoad(const JoinRequest& join) {
   OverloadControl& overload = host_.overload;
   if (join.resume && join.resume->is_standby) {
-    if (overload.HasRoomFor(ClientPriority::kResume) && overload.GetSheddingDepth() == 0)
+    if (overload.HasRoomFor(ClientPriority::kResume) && overload.GetSheddingDepth() == 0 &&
+        overload.AcceptsStandbys(admission_.call_id))
       return PrepareSession(join);
     return Error{ErrorCode::kUnavailable, "this node is overloaded, and accepts no standby connection"};
   }
@@ -303,7 +305,8 @@ Status ClientConnection::CheckCodecsAndPrepare(const JoinRequest& join) {
 }
 
 void ClientConnection::RegisterLoad(ClientPriority priority, const JoinRequest& join) {
-  load_registration_ = host_.overload.AddClient(priority, admission_.call_id, EstimateClientWeight(join));
+  weight_ = EstimateClientWeight(join);
+  load_registration_ = host_.overload.AddClient(priority, admission_.call_id, weight_);
   join_time_ = host_.context.scheduler.GetNow();
 }
 

@@ -75,6 +75,18 @@ class ClientConnection {
   // Whether the client has been here for `min_age`, and its link can carry its video twice.
   bool CanMoveWithoutPause(TimeDelta min_age) const;
 
+  bool CanRelocate() const;
+  // Offers a handover to `target`, or tells the client to resume there at once.
+  void Relocate(const NodeRecord& target, bool is_urgent);
+  // False again if the client has not left in time.
+  bool IsRelocating() const { return relocation_timer_.IsRunning(); }
+  // These two need a session.
+  const std::string& GetStandbyGroup() const { return standby_group_; }
+  double GetWeight() const { return weight_; }
+  // Closes a standby that this node no longer accepts, so that its client opens one elsewhere. Returns
+  // whether it did.
+  bool CloseExcessStandby();
+
   void AdviseReconnect(std::string_view reason);
   // Issues a new resume token if the standbys have changed or the token or its key is old.
   void RefreshResumeInfo(bool has_membership_changed);
@@ -152,6 +164,7 @@ class ClientConnection {
   // Known once the controller has been asked.
   std::optional<bool> is_call_running_;
   Timestamp join_time_;
+  double weight_ = 0;
   Registration load_registration_;
   Registration pending_join_;  // While the join is being committed.
   std::unique_ptr<MoveFollower> move_follower_;
@@ -163,6 +176,7 @@ class ClientConnection {
   Registration standby_group_registration_;
   std::vector<std::string> standbys_;
   uint32_t token_key_version_ = 0;
+  bool has_signalling_connection_ = false;
   bool uses_standby_ = false;
   bool is_ready_ = false;
   bool has_announced_overload_ = false;
@@ -170,6 +184,8 @@ class ClientConnection {
   Registration standby_pacing_;
   std::optional<Timestamp> offer_time_;
   std::optional<DataRate> announced_downlink_rate_;
+  Timer relocation_timer_{host_.context.scheduler,
+                          [this] { RefreshResumeInfo(/*has_membership_changed=*/true); }};
   Timer join_timer_;
   Timer close_timer_;
   // Each of these four outlives the next.

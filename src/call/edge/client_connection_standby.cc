@@ -8,6 +8,9 @@ namespace {
 
 // A smaller change of the downlink's rate is not worth a message.
 constexpr double kMinAnnouncedRateRatio = 1.1;
+// A client that is still here after this long has ignored `reconnect`, or has found no other node.
+constexpr TimeDelta kReconnectTimeout = 2s;
+constexpr TimeDelta kHandoverTimeout = 6s;
 
 }  // namespace
 
@@ -81,6 +84,34 @@ Status ClientConnection::ActivateStandby(const SwitchRequest& request) {
   context.counters.Increment("edge_resumes");
   context.counters.Increment("edge_switches");
   return kOk;
+}
+
+bool ClientConnection::CloseExcessStandby() {
+  if (!standby_ || IsClosing() || host_.overload.AcceptsStandbys(admission_.call_id)) return false;
+  CloseWithError({ErrorCode::kUnavailable, "this node is too slow for the standby connection"});
+  return true;
+}
+
+bool ClientConnection::CanRelocate() const {
+  return session_ && has_signalling_connection_ && !IsClosing() && !IsHandoverPending() && !move_follower_ &&
+         !IsRelocating() && admission_.MayRelocate(host_.context.scheduler.GetWallTime());
+}
+
+void ClientConnection::Relocate(const NodeRecord& target, bool is_urgent) {
+  relocation_timer_.StartAfter(is_urgent ? kReconnectTimeout : kHandoverTimeout);
+  admission_.RecordRelocation(host_.context.scheduler.GetWallTime());
+  if (!is_urgent) {
+    RefreshResumeToken();
+    return OfferHandover(target, "node_overloaded");
+  }
+  ResumeInfo resume = CreateResumeInfo();
+  const std::string url = GetSignallingUrl(target);
+  // A client would switch to its standby connection if that node were still listed.
+  if (!standbys_.empty()) std::erase(resume.standbys, standbys_.front());
+  std::erase(resume.standbys, url);
+  resume.standbys.insert(resume.standbys.begin(), url);
+  SendResumeInfo(resume);
+  AdviseReconnect("node_overloaded");
 }
 
 void ClientConnection::MarkAsReady() {

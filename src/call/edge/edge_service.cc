@@ -9,6 +9,8 @@ namespace ronde {
 namespace {
 
 constexpr TimeDelta kMaintenanceInterval = 500ms;
+// Per interval. Each costs another node its handshakes.
+constexpr int kMaxClosedStandbyCount = 10;
 constexpr TimeDelta kIsolationCheckInterval = 20ms;
 // Bounds the rate at which all connections are visited.
 constexpr TimeDelta kSwitchOrderDelay = 20ms;
@@ -232,9 +234,11 @@ void EdgeService::RunMaintenance() {
     const uint64_t version = context_.remote_cells->GetFallbackNodes().GetVersion();
     has_membership_changed_ |= std::exchange(fallback_version_, version) != version;
   }
+  int closed_count = 0;
   for (auto& [connection_id, connection] : connections_) {
     connection.RefreshResumeInfo(has_membership_changed_);
     connection.RefreshSwitchState();
+    if (closed_count < kMaxClosedStandbyCount && connection.CloseExcessStandby()) ++closed_count;
   }
   has_membership_changed_ = false;
   context_.membership.SetLocalParticipantCount(static_cast<int>(CountParticipants()));

@@ -23,6 +23,7 @@ class EdgeService {
   EdgeCall& GetCall(const CallId& call_id);
   const EdgeContext& GetContext() const { return context_; }
   OverloadControl& GetOverloadControl() { return host_.overload; }
+  StandbyGroups& GetStandbyGroups() { return standby_groups_; }
   const std::map<CallId, EdgeCall>& GetCalls() const { return calls_; }
   size_t CountParticipants() const;
   // See `EdgeCall::SetExitNear`.

@@ -1,5 +1,6 @@
 #include "cluster/overload/cluster_capacity.h"
 
+#include <algorithm>
 #include <map>
 
 namespace ronde {
@@ -32,6 +33,7 @@ double GetNodeCapacity(const Membership& membership, NodeId node_id) {
 ClusterCapacity MeasureClusterCapacity(const Membership& membership) {
   ClusterCapacity cluster;
   std::map<std::string_view, double> zone_capacities;
+  std::vector<int> client_costs;
   double total_capacity = 0;
   double used_capacity = 0;
   double growth_capacity = 0;
@@ -42,13 +44,17 @@ ClusterCapacity MeasureClusterCapacity(const Membership& membership) {
     const NodeLoad load = membership.GetLoad(node.identity.id);
     used_capacity += capacity * load.GetShare();
     growth_capacity += capacity * load.reserved_percent / 100;
-    if (load.client_cost_percent > 0 &&
-        (cluster.client_cost_percent == 0 || load.client_cost_percent < cluster.client_cost_percent))
-      cluster.client_cost_percent = load.client_cost_percent;
+    if (load.client_cost_percent > 0) client_costs.push_back(load.client_cost_percent);
     max_zone_capacity = std::max(max_zone_capacity, zone_capacities[node.zone] += capacity);
   }
   cluster.mean_load = used_capacity / total_capacity;
   cluster.mean_growth_load = growth_capacity / total_capacity;
+  if (!client_costs.empty()) {
+    const auto median = client_costs.begin() + std::ssize(client_costs) / 2;
+    std::ranges::nth_element(client_costs, median);
+    cluster.median_client_cost_percent = *median;
+    cluster.client_cost_percent = std::ranges::min(client_costs);
+  }
   // Two zones are what remains of three, since the control hosts need three to keep a majority. A reserve for
   // a second loss would refuse calls in a half-idle cluster, so the limit stays where it was.
   if (zone_capacities.size() == 2) cluster.reserved_share = 1.0 / 3;

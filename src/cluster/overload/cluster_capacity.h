@@ -17,8 +17,9 @@ struct ClusterCapacity {
   double mean_load = 0;         // Weighted by capacity.
   double mean_growth_load = 0;  // The part of it that new calls have reserved.
   double reserved_share = 0;
-  // The lowest that a node has measured, or zero. See NodeLoad.
+  // The lowest that a node has measured and the median, or zero. See NodeLoad.
   int client_cost_percent = 0;
+  int median_client_cost_percent = 0;
 };
 
 // Takes time in proportion to the cluster's size.

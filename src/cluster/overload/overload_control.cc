@@ -98,6 +98,15 @@ constexpr double kMinStandbyLoad = 0.01;
 // While input waits for longer, no standby is allowed, and full cores that shed video go on doing so.
 constexpr TimeDelta kMaxIdleQueueDelay = 5ms;
 constexpr TimeDelta kClusterCapacityLifetime = 200ms;
+// A phone without a standby connection has resumed by then.
+constexpr TimeDelta kReservationLifetime = 1500ms;
+// The forecasts are wrong until a saturated node has measured its new costs, so it asks for no work
+// meanwhile.
+constexpr TimeDelta kExcessHoldTime = 10s;
+// Below this share of its cores, other processes take the time that the encoders lack.
+constexpr double kMinUncontendedShare = 0.6;
+// The cost of a client also varies with the calls, by up to this factor.
+constexpr double kMinSlowCostRatio = 2;
 
 constexpr std::array<std::string_view, 3> kClassNames = {"new_calls", "joins", "resumes"};
 
@@ -119,7 +128,7 @@ OverloadControl::OverloadControl(Config config, Scheduler& scheduler, Membership
   for (const std::string_view name : kClassNames)
     counters.GetCounter(fmt::format("overload_refused_{}", name));
   if (!config_.measure_usage) return;
-  packet_path_core_count_ = config_.measure_usage().packet_path_core_count;
+  packet_path_core_count_ = nominal_core_count_ = config_.measure_usage().packet_path_core_count;
   const double link_capacity =
       config_.link_rate ? static_cast<double>(config_.link_rate->GetBitsPerSecond()) / kMinBitRateCost
                         : HUGE_VAL;
@@ -266,8 +275,55 @@ Registration OverloadControl::AddClient(ClientPriority priority, const CallId& c
     growth_weight_ += call->second.GetGrowthWeight(now);
   }
   client_weight_ += weight;
-  if (priority == ClientPriority::kResume) surge_weight_ += weight;
+  if (priority == ClientPriority::kResume) {
+    surge_weight_ += weight;
+    if (!reservations_.empty())
+      ReduceReservation(reservations_.front().id, reservations_.front().weight - weight);
+  }
   return Registration([this, weight] { client_weight_ = std::max(client_weight_ - weight, 0.0); });
+}
+
+double OverloadControl::PredictHighestLoad(double client_weight) const {
+  const Loads loads = PredictLoads(client_weight);
+  // For a second after a failover, that forecast counts the clients that have resumed twice.
+  const double forecast = std::min(loads.packet_path, excess_estimator_.GetReferenceCost() * client_weight);
+  const double load = std::max(
+      {forecast, packet_path_.GetUsage(), excess_estimator_.FindSlowedCost().value_or(0) * client_weight});
+  const double cores_per_load =
+      packet_path_core_share_.GetUsage() / std::max(packet_path_.GetUsage(), kMinMeasuredLoad);
+  return std::max({load, loads.link, loads.network, encoder_core_share_.GetUsage() + load * cores_per_load});
+}
+
+double OverloadControl::ReserveWeight(uint64_t reservation_id, double weight, double max_load) {
+  const Timestamp now = scheduler_.GetNow();
+  if (excess_time_ > now - kExcessHoldTime || is_input_waiting_ || shedder_.GetDepth() > 0) return 0;
+  std::erase_if(reservations_, [&](const Reservation& entry) { return entry.expiry_time <= now; });
+  double total_weight = client_weight_;
+  for (const Reservation& reservation : reservations_) total_weight += reservation.weight;
+  // A binary search, since the prediction is not linear.
+  double spare_weight = 0;
+  for (int step = 1 << 14; step > 0; step /= 2) {
+    if (PredictHighestLoad(total_weight + spare_weight + step) <= max_load) spare_weight += step;
+  }
+  if (spare_weight > 0 && weight > 0)
+    reservations_.push_back({reservation_id, std::min(weight, spare_weight), now + kReservationLifetime});
+  return spare_weight;
+}
+
+void OverloadControl::ReduceReservation(uint64_t reservation_id, double weight) {
+  const auto reservation = std::ranges::find(reservations_, reservation_id, &Reservation::id);
+  if (reservation == reservations_.end()) return;
+  reservation->weight = std::min(reservation->weight, weight);
+  if (reservation->weight <= 0) reservations_.erase(reservation);
+}
+
+bool OverloadControl::AcceptsStandbys(const CallId& call_id) const {
+  const double median_cost = kMinCoreCost * GetClusterCapacity().median_client_cost_percent / 100;
+  if (!config_.is_enabled || median_cost == 0 || packet_path_.GetUsage() < kMinExtrapolatedLoad) return true;
+  const double cost_ratio = MeasureCoreCost() / std::max(median_cost, kMinCoreCost);
+  constexpr uint64_t kHashRange = 1024;
+  return cost_ratio < kMinSlowCostRatio ||
+         static_cast<double>(ComputeHash(AsBytes(call_id)) % kHashRange) < kHashRange / cost_ratio;
 }
 
 int OverloadControl::CountStartingRenditions() const {
@@ -355,6 +411,20 @@ void OverloadControl::UpdateBatchDelay() {
   if (batch_delay_observer_) batch_delay_observer_(delay);
 }
 
+void OverloadControl::UpdateExcess(const ResourceUsage& usage, double bit_rate, bool has_skipped_pictures) {
+  excess_estimator_.AddSample(
+      {usage, GetLinkShare(bit_rate), bit_rate, client_weight_, /*is_shedding=*/shedder_.GetDepth() > 0,
+       /*lacks_encoder_time=*/has_skipped_pictures &&
+           (usage.encoder_load > kEncoderLimit ||
+            usage.packet_path_core_count < kMinUncontendedShare * nominal_core_count_)});
+  is_input_waiting_ = usage.queue_delay > LoadShedder::kMaxHarmlessQueueDelay;
+  std::optional<Excess> excess = excess_estimator_.FindExcess();
+  // A move would add handshakes and keyframes to the congestion.
+  if (!excess || network_.GetLoad() > 0) return;
+  excess_time_ = scheduler_.GetNow();
+  if (excess_observer_) excess_observer_(*excess);
+}
+
 double OverloadControl::GetStandbyRate() const {
   if (shedder_.GetDepth() > 0 || shedder_.GetStandingQueueDelay() > kMaxIdleQueueDelay) return 0;
   const double load = std::max(packet_path_.GetUsage(), GetClusterCapacity().mean_load);
@@ -378,6 +448,7 @@ void OverloadControl::TakeSample() {
   encoder_core_share_.AddSample(usage.encoder_core_share, 0);
   packet_path_core_share_.AddSample(std::min(usage.packet_path_core_share, usage.packet_path_load),
                                     client_weight_);
+  const uint64_t previous_skipped_count = skipped_picture_count_;
   UpdateInferredLoads(usage);
   const Timestamp now = scheduler_.GetNow();
   std::erase_if(new_calls_, [&](const auto& entry) { return entry.second.GetGrowthWeight(now) <= 0; });
@@ -423,6 +494,7 @@ void OverloadControl::TakeSample() {
   }
   if (was_shedding && !is_shedding) spdlog::info("the node sheds no more video");
   if ((is_shedding || was_shedding) && shedding_observer_) shedding_observer_();
+  UpdateExcess(usage, bit_rate, /*has_skipped_pictures=*/skipped_picture_count_ != previous_skipped_count);
   const int load_percent = ToLoadPercent(GetNodeLoad());
   const Loads admitted_loads = PredictLoads(client_weight_);
   const int admitted_percent =
@@ -431,10 +503,12 @@ void OverloadControl::TakeSample() {
                                   static_cast<int>(capacity_ * usage.available_core_share),
                                   static_cast<int>(100 * MeasureCoreCost() / kMinCoreCost));
   const int used_slot_count = membership_.GetLoad(membership_.GetSelf().identity.id).slots_used;
+  const bool had_excess = excess_time_ > now - kExcessHoldTime;
   membership_.SetLocalRefusals(
-      encoder_.GetUsage() > kEncoderLimit || PredictCoreLoadAfterLoss() > kMaxCoreLoadAfterLoss ||
+      had_excess || encoder_.GetUsage() > kEncoderLimit ||
+          PredictCoreLoadAfterLoss() > kMaxCoreLoadAfterLoss ||
           network_.GetLoad() > GetClusterCapacity().GetNodeAdmissionLimit(ClientPriority::kNewCall),
-      !HasRoomForRendition(used_slot_count),
+      had_excess || !HasRoomForRendition(used_slot_count),
       membership_.GetSelf().encoder_slots - CountUsableSlots(used_slot_count));
 }
 

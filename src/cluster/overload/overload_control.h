@@ -10,6 +10,7 @@
 #include "cluster/membership/membership.h"
 #include "cluster/overload/cluster_capacity.h"
 #include "cluster/overload/demand_forecast.h"
+#include "cluster/overload/excess_estimator.h"
 #include "cluster/overload/inferred_load.h"
 #include "cluster/overload/link_capacity.h"
 #include "cluster/overload/load_shedder.h"
@@ -66,6 +67,18 @@ class OverloadControl {
   // See LoadShedder. `observer` runs after each sample that leaves or has left a depth above zero.
   double GetSheddingDepth() const { return shedder_.GetDepth(); }
   void SetSheddingObserver(std::function<void()> observer) { shedding_observer_ = std::move(observer); }
+  // `observer` runs after each sample that shows more work than the node can do, unless the network is
+  // congested.
+  void SetExcessObserver(std::function<void(const Excess&)> observer) {
+    excess_observer_ = std::move(observer);
+  }
+  // Returns the client weight that would raise no load above `max_load`, and keeps up to `weight` of it for
+  // the next resumes. A node that has just been saturated has none.
+  double ReserveWeight(uint64_t reservation_id, double weight, double max_load);
+  void ReduceReservation(uint64_t reservation_id, double weight);
+  // Whether the node accepts standby connections of that call. One that is much slower than the others takes
+  // a share of the calls that matches its speed.
+  bool AcceptsStandbys(const CallId& call_id) const;
   // `observer` gets the time for which frames should wait to be sent together: at once, and after each
   // change.
   void SetBatchDelayObserver(std::function<void(TimeDelta)> observer);
@@ -73,6 +86,7 @@ class OverloadControl {
   // other nodes, so that is also about the rate at which a node accepts them.
   double GetStandbyRate() const;
 
+  double GetClientWeight() const { return client_weight_; }
   Loads GetLoads() const { return PredictLoads(client_weight_ + growth_weight_); }
   // The highest load that a lost zone would raise, and at least 1 while video is shed.
   double GetNodeLoad() const;
@@ -98,7 +112,15 @@ class OverloadControl {
     double GetGrowthWeight(Timestamp now) const;
   };
 
+  struct Reservation {
+    uint64_t id = 0;
+    double weight = 0;
+    Timestamp expiry_time;
+  };
+
   Loads PredictLoads(double client_weight) const;
+  // The highest load, that of all cores included, for a reservation.
+  double PredictHighestLoad(double client_weight) const;
   std::optional<Shortage> FindShortage(ClientPriority priority) const;
   TimeDelta SelectRetryPeriod(ClientPriority priority, const Shortage& shortage);
   // The load per weight if one core did all the work, or zero if it is unknown.
@@ -115,6 +137,7 @@ class OverloadControl {
   double EstimateRenditionCost(size_t rendition_count) const;
   void UpdateInferredLoads(const ResourceUsage& usage);
   void UpdateBatchDelay();
+  void UpdateExcess(const ResourceUsage& usage, double bit_rate, bool has_skipped_pictures);
   void TakeSample();
 
   const Config config_;
@@ -127,6 +150,7 @@ class OverloadControl {
   double growth_weight_ = 0;  // The sum for `new_calls_`.
   TimeDelta time_without_queue_ = 1h;
   double packet_path_core_count_ = 1;
+  double nominal_core_count_ = 1;  // The same without contention.
   DemandForecast packet_path_;
   DemandForecast link_;  // In bits per second.
   DemandForecast encoder_;
@@ -142,6 +166,11 @@ class OverloadControl {
   Timestamp skipped_picture_time_ = Timestamp::min();
   LoadShedder shedder_;
   std::function<void()> shedding_observer_;
+  ExcessEstimator excess_estimator_;
+  std::function<void(const Excess&)> excess_observer_;
+  Timestamp excess_time_ = Timestamp::min();
+  bool is_input_waiting_ = false;
+  std::deque<Reservation> reservations_;  // The oldest first.
   TimeDelta batch_delay_{};
   std::function<void(TimeDelta)> batch_delay_observer_;
   Timestamp sample_time_;

@@ -513,5 +513,48 @@ TEST(LinkCapacityTest, NeverExceedsConfiguredRate) {
   EXPECT_EQ(capacity.GetRate(), DataRate::FromKbps(5'000));
 }
 
+TEST_F(OverloadControlTest, ReservesEachPartOfItsRoomOnce) {
+  Start();
+  OfferClients(ClientPriority::kResume, 30, 1s);
+  world_.RunFor(10s);
+  // 300 clients are a load of 50%.
+  EXPECT_NEAR(control_->ReserveWeight(1, 200, 0.9), 240, 5);
+  EXPECT_NEAR(control_->ReserveWeight(2, 200, 0.9), 40, 5);
+  EXPECT_EQ(control_->ReserveWeight(3, 200, 0.9), 0);
+  control_->ReduceReservation(1, 50);
+  EXPECT_NEAR(control_->ReserveWeight(4, 0, 0.9), 150, 5);
+  world_.RunFor(2s);
+  EXPECT_NEAR(control_->ReserveWeight(5, 0, 0.9), 240, 5);
+}
+
+TEST_F(OverloadControlTest, ReservesNothingSoonAfterItsOwnSaturation) {
+  Start();
+  OfferClients(ClientPriority::kResume, 30, 1s);
+  world_.RunFor(10s);
+  client_cost_ *= 4;
+  world_.RunFor(500ms);
+  clients_.resize(10);
+  world_.RunFor(5s);
+  EXPECT_EQ(control_->ReserveWeight(1, 10, 0.9), 0);
+  world_.RunFor(10s);
+  EXPECT_GT(control_->ReserveWeight(2, 10, 0.9), 10);
+}
+
+TEST_F(OverloadControlTest, AcceptsStandbysInProportionToItsSpeed) {
+  Start();
+  const auto count_accepted_calls = [this] {
+    int count = 0;
+    for (int index = 0; index < 1000; ++index)
+      count += control_->AcceptsStandbys(std::to_string(index)) ? 1 : 0;
+    return count;
+  };
+  OfferClients(ClientPriority::kResume, 10, 1s);
+  OfferClients(ClientPriority::kResume, 0, 3s);
+  EXPECT_EQ(count_accepted_calls(), 1000);
+  client_cost_ *= 4;
+  world_.RunFor(3s);
+  EXPECT_NEAR(count_accepted_calls(), 250, 50);
+}
+
 }  // namespace
 }  // namespace ronde

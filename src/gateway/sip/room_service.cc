@@ -87,6 +87,12 @@ size_t RoomService::MoveRooms() {
       {sessions_.size(), dial_agent_.GetDialCount(), endpoint_.MayRetransmit() ? 1U : 0U});
 }
 
+void RoomService::RelocateRooms(size_t count) {
+  for (auto& [key, session] : sessions_) {
+    if (count > 0 && (session.FindHandover() != nullptr || session.Relocate())) --count;
+  }
+}
+
 void RoomService::HangUpRooms() {
   for (auto& [key, session] : sessions_)
     session.HangUp("the node is stopping, and no other node took the call over");

@@ -20,6 +20,8 @@ class RoomService {
 
   // For a drain. Starts a batch of handovers, and returns the number of rooms that are still here.
   size_t MoveRooms();
+  // For a saturated node: starts the handover of up to `count` rooms.
+  void RelocateRooms(size_t count);
   // Call just before the node leaves, so that no room waits for a takeover that cannot reach it.
   void HangUpRooms();
 

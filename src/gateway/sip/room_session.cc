@@ -699,6 +699,16 @@ bool RoomSession::StartHandover() {
   return true;
 }
 
+bool RoomSession::Relocate() {
+  const WallTime now = context_.scheduler.GetWallTime();
+  if (!record_.admission.MayRelocate(now)) return false;
+  const std::optional<WallTime> previous_time = record_.admission.relocation_time;
+  record_.admission.RecordRelocation(now);
+  if (StartHandover()) return true;
+  record_.admission.relocation_time = previous_time;
+  return false;
+}
+
 void RoomSession::FinishHandover(bool is_successful) {
   if (state_ != State::kHandingOver) return;
   // A successor uses the same relay node, and may have reached the room without this node.

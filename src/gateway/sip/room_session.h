@@ -35,6 +35,8 @@ class RoomSession {
 
   // Returns false unless the call is established, with no offer pending and a standby to move to.
   bool StartHandover();
+  // The same for a saturated node, unless the room has been relocated too often.
+  bool Relocate();
   // Null unless a handover is in progress.
   RoomHandover* FindHandover() { return state_ == State::kHandingOver ? &*handover_ : nullptr; }
   // For a `RoomKeypadMessage`.

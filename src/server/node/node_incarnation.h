@@ -23,6 +23,7 @@
 #include "server/node/cell_services.h"
 #include "server/node/node.h"
 #include "server/node/node_drain.h"
+#include "server/node/node_relief.h"
 
 namespace ronde {
 
@@ -81,6 +82,7 @@ class NodeIncarnation {
   LiveStreamService live_streams_;
   LiveStreamRoutes live_stream_routes_{live_streams_.GetContext()};
   NodeDrain drain_;
+  NodeRelief relief_;
   HttpRouter http_router_;
   AudioFeedService audio_feeds_;
   std::optional<CellRouter> cell_router_;
