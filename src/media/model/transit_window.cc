@@ -42,6 +42,13 @@ bool TransitWindow::AddFrame(FramePosition position, Timestamp now) {
   const TimeDelta interval =
       std::clamp<TimeDelta>(position.capture_time - position_->capture_time, 0us, kMaxDriftInterval);
   const TimeDelta change = std::chrono::abs(transit_time - transit_time_);
+  // A slow clock falls behind during a pause in the frames too, whereas a queue drains.
+  if (const TimeDelta pause = position.capture_time - position_->capture_time;
+      max_drift_ > kInitialMaxDrift && pause > kMaxDriftInterval &&
+      pause * recent_drift_ - (transit_time - transit_time_) > kMaxExcess) {
+    max_drift_ = kInitialMaxDrift;
+    recent_drift_ = 0;
+  }
   if (max_drift_ > kInitialMaxDrift && arrivals_.empty() && interval > 0us) {
     const auto drift = static_cast<float>(ToSeconds(transit_time - transit_time_) / ToSeconds(interval));
     recent_drift_ += (drift - recent_drift_) / kDriftSmoothingCount;

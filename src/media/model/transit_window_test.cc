@@ -79,6 +79,26 @@ TEST(TransitWindowTest, DoesNotTakeAnEarlierQueueForASlowClock) {
   EXPECT_TRUE(send_frames(6, 66ms));
 }
 
+TEST(TransitWindowTest, KeepsItsDriftThroughAPauseOnlyIfTheClockFallsBehind) {
+  for (const bool is_clock_slow : {true, false}) {
+    TransitWindow window;
+    TimeDelta capture_time{};
+    TimeDelta transit_time{};
+    const auto send_frames = [&](int count, TimeDelta interval, TimeDelta rise) {
+      bool is_late = false;
+      for (; count > 0; --count) {
+        capture_time += interval;
+        transit_time += rise;
+        is_late = window.AddFrame({1, CaptureTime(capture_time)}, Timestamp(capture_time + transit_time));
+      }
+      return is_late;
+    };
+    ASSERT_FALSE(send_frames(40, 33ms, 33ms));
+    send_frames(1, 300ms, is_clock_slow ? 190ms : 0ms);
+    EXPECT_EQ(send_frames(8, 33ms, 33ms), !is_clock_slow);
+  }
+}
+
 TEST(TransitWindowTest, DoesNotAdoptADelayThatBeginsSoonAfterAKeyframe) {
   for (int step_index = 22; step_index < 50; ++step_index) {
     TransitWindow window;
