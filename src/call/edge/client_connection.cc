@@ -21,6 +21,10 @@ constexpr TimeDelta kSessionCheckTimeout = 100ms;
 constexpr TimeDelta kHttpCommitTimeout = 3s;
 // On a slower link, a handover's two connections compete, and the new one's estimate falls.
 constexpr DataRate kMinMovableLinkRate = DataRate::FromKbps(2'000);
+// A shorter queue holds less than one audio packet of a sender.
+constexpr TimeDelta kMaxQueueDelay = 10ms;
+// Exceeds the age at which the media socket drops audio.
+constexpr TimeDelta kQueueDrainTimeout = 500ms;
 
 // Returns the index of the track that carries the source, and orders its layers as declared.
 Result<int> PrepareSourceTrack(const SourceDeclaration& declaration, RtpParameters& parameters) {
@@ -100,6 +104,7 @@ bool ClientConnection::CanMoveWithoutPause(TimeDelta min_age) const {
 }
 
 void ClientConnection::OfferHandover(const NodeRecord& target, std::string_view reason) {
+  is_moving_ = true;
   const VideoEgress& egress = session_->GetEgress();
   if (!uses_standby_ && egress.IsLinkSlow() && egress.HasVideo()) return AdviseReconnect(reason);
   observer_->HandleHandoverOffer(GetSignallingUrl(target), reason);
@@ -565,7 +570,10 @@ void ClientConnection::Evict(DepartureReason reason) {
 void ClientConnection::Close() {
   pending_join_ = {};
   move_follower_.reset();
-  close_timer_.StartNoLaterThan(host_.context.scheduler.GetNow());
+  // On a slow node, the end of the signalling connection overtakes the speech in the media socket's queue.
+  const bool has_queued_speech = is_moving_ && session_ && session_->GetAudioQueueDelay() > kMaxQueueDelay;
+  close_timer_.StartNoLaterThan(host_.context.scheduler.GetNow() +
+                                (has_queued_speech ? kQueueDrainTimeout : 0ms));
 }
 
 }  // namespace ronde

@@ -179,6 +179,7 @@ class ClientConnection {
   bool has_signalling_connection_ = false;
   bool uses_standby_ = false;
   bool is_ready_ = false;
+  bool is_moving_ = false;  // The client was told to move to another node.
   bool has_announced_overload_ = false;
   bool is_standby_deferred_ = false;
   Registration standby_pacing_;

@@ -98,6 +98,7 @@ bool ClientConnection::CanRelocate() const {
 }
 
 void ClientConnection::Relocate(const NodeRecord& target, bool is_urgent) {
+  is_moving_ = true;
   relocation_timer_.StartAfter(is_urgent ? kReconnectTimeout : kHandoverTimeout);
   admission_.RecordRelocation(host_.context.scheduler.GetWallTime());
   if (!is_urgent) {

@@ -518,7 +518,10 @@ void ParticipantSession::HandleFrame(const ReceivedFrame& received) {
     return context_.counters.Increment("edge_rate_limited_frames");
   }
   if (source.kind != SourceKind::kScreen) DetectInterruption(received.arrival_time);
-  if (source.audio_ingress) last_audio_time_ = received.arrival_time;
+  if (source.audio_ingress) {
+    last_audio_time_ = received.arrival_time;
+    audio_queue_delay_ = last_frame_time_ - received.arrival_time;
+  }
   // A sender has no ownership record, so its connection generation serves as its streams' epoch.
   received.frame->epoch = Epoch{participant_.generation};
   received_bytes_ += std::ssize(received.frame->payload);

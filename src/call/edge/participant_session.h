@@ -56,6 +56,8 @@ class ParticipantSession final : private EdgeCall::Member {
 
   // Makes this connection the participant's, and publishes its sources. Does nothing without a handover.
   void CommitHandover(const SwitchState& state = {});
+  // For how long the latest audio packet has waited in the node's input queue. Zero while muted.
+  TimeDelta GetAudioQueueDelay() const { return last_audio_time_ ? audio_queue_delay_ : 0us; }
   bool IsHandoverPending() const { return is_handover_pending_; }
   bool CanRenewToken() const { return is_member_ && call_.CanRenewToken(participant_); }
   // Without this, the participant stays in the call for `kResumeGracePeriod` after the session's end.
@@ -198,7 +200,8 @@ class ParticipantSession final : private EdgeCall::Member {
   Timestamp stall_end_time_;
   std::optional<Timestamp> last_arrival_time_;  // Of a published frame of the camera or the microphone.
   std::optional<Timestamp> last_audio_time_;    // While the microphone is published.
-  int64_t received_bytes_ = 0;                  // Since the last sample.
+  TimeDelta audio_queue_delay_{};
+  int64_t received_bytes_ = 0;  // Since the last sample.
   uint32_t received_video_frame_count_ = 0;
   bool has_overview_ = false;
   bool needs_h264_camera_ = false;
