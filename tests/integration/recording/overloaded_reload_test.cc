@@ -24,7 +24,7 @@ class OverloadedReloadTest : public ApiTest {
   void PublishLoad(int load_percent) {
     for (int index = 0; index < kNodeCount; ++index)
       cluster_.FindIncarnation(index)->GetEdge().GetContext().membership.SetLocalLoadPercent(load_percent, 0,
-                                                                                             0);
+                                                                                             0, 0);
     world_.RunFor(2s);
   }
 
