@@ -20,7 +20,6 @@ Both remainders were reproduced, and had one cause: the join time says nothing a
 
 **Cost.** One appended field in a moved participant and in its session.
 
-**Open.** A room with a PIN redials into the main call under a new identity, and the main call does not know that the room of the breakout has lost its node: `BreakoutRedialTest.KnownIssueRoomWithAPinContinuesTheMeeting`.
-Accepting any caller with the hash of a moved room would record a later meeting of the same room, so that needs the poll to report such rooms. It was not built.
+A room with a PIN redials into the main call under a new identity. The poll therefore reports the rooms that a node's failure has disconnected, and such a caller continues the meeting, unless a newcomer has entered the main call first.
 
-**Tests.** `BreakoutMeetingTest.IsNotContinuedByALateJoinThatIsMovedOn` and `...ThatIsRecalled`, `BreakoutRedialTest.RoomWithCredentialsContinuesTheMeeting`. The reload during a partition has only a unit test: the nodes of one cell route around a broken link, so my first test passed without the fix.
+**Tests.** `BreakoutMeetingTest.IsNotContinuedByALateJoinThatIsMovedOn` and `...ThatIsRecalled`, `BreakoutRedialTest`. The reload during a partition has only a unit test: the nodes of one cell route around a broken link, so my first test passed without the fix.

@@ -8,4 +8,5 @@ Found by reading. A join waits for the controller's answer, but an admission tra
 
 **Tests.** `SeparatedWriterTest.HasDisconnectedWhenAGuestOfTheNextMeetingIsAdmitted`, `MeetingRulesTest.EdgeThatIsCutOffFromTheControllerAdmitsNobodyIntoThePreviousRecording`. The first three versions of the second passed without the fix: the nodes route around a broken link, and the leak ends before the request does.
 
-**Open.** After a takeover that an outage has delayed, the lost identity continues the stream for 10 s: `MeetingRulesTest.KnownIssueJoinAfterALateTakeoverEndsTheStream`. The successor does not know when its predecessor failed, and a stream saves nothing that would tell. Counting from the last commit would end the stream at each reload after an ordinary failover.
+**A late takeover.** The lost identity continued the stream for 10 s from a takeover, however long an outage had delayed that. The successor does not know when its predecessor failed, but it knows when it could not reach the monitors or etcd itself.
+A takeover within 10 s of such an outage now counts as late, like one by a node that has just started. `Membership::CheckAvailability` was my first guess for that, and shows neither outage. In doubt the stream ends; a resume still continues it. Test: `LateTakeoverTest`.

@@ -11,10 +11,16 @@ constexpr TimeDelta kPollInterval = 1s;
 // A client repeats a refused join within this time.
 constexpr TimeDelta kJoinRepeatInterval = 3s;
 
+// A room cannot resume by itself, so its next call replaces the resume that a failed node has prevented.
+bool MayRedial(const ControllerContext& context, const SessionRecord& session) {
+  return session.dialog && (session.dialog->term > 0 || context.membership.IsRevoked(session.dialog->owner));
+}
+
 }  // namespace
 
-BreakoutPresence DescribeBreakout(const BreakoutPresenceRequest& request, const CallRecord& record,
-                                  const PresenceTracker& presence, WallTime now) {
+BreakoutPresence DescribeBreakout(const ControllerContext& context, const BreakoutPresenceRequest& request,
+                                  const CallRecord& record, const PresenceTracker& presence) {
+  const WallTime now = context.scheduler.GetWallTime();
   BreakoutPresence response{.has_head = record.head.sequence != 0};
   for (const std::string& identity : request.identities) {
     if (const auto series = presence.GetRefusedJoins().FindSeries(identity, now);
@@ -31,6 +37,9 @@ BreakoutPresence DescribeBreakout(const BreakoutPresenceRequest& request, const 
       const WallTime join_time = presence.FindJoinTime(session->id).value_or(loss_time ? WallTime() : now);
       if (session->origin_time.value_or(join_time) > request.max_join_time) continue;
       response.has_connected_participant |= !loss_time;
+      if (loss_time && now - presence.ToWallTime(*loss_time) <= kResumeTimeout &&
+          MayRedial(context, *session))
+        response.lost_rooms.insert(identity);
       if (loss_time)
         response.loss_age =
             std::min(response.loss_age.value_or(TimeDelta::max()), now - presence.ToWallTime(*loss_time));
@@ -43,17 +52,15 @@ bool IsPromptRejoin(const ControllerContext& context, const CallRecord& record,
                     const PresenceTracker& presence, const std::string& identity) {
   const SessionRecord* session = record.FindSession(identity);
   if (session == nullptr || !session->origin_time) return false;
-  // A room cannot resume by itself, so its next call replaces the resume that a failed node has prevented.
-  const bool is_redial =
-      session->dialog && (session->dialog->term > 0 || context.membership.IsRevoked(session->dialog->owner));
+  const bool is_redial = MayRedial(context, *session);
   WallTime loss_time;
   if (session->timeout) {
     loss_time = session->timeout->loss_time;
   } else {
     const PresenceTracker::Presence state = presence.GetPresence(session->id);
     if (!state.loss_time) return true;
-    // A node that has just started may follow an outage of any length.
-    const bool is_takeover_prompt = presence.GetTakeoverTime() - context.start_time >= kRejoinTimeout;
+    // An outage before the takeover can have had any length.
+    const bool is_takeover_prompt = presence.GetTakeoverTime() - context.availability_time >= kRejoinTimeout;
     loss_time = state.is_inherited && !(is_redial && is_takeover_prompt)
                     ? record.head.presence_time
                     : presence.ToWallTime(*state.loss_time);
@@ -82,6 +89,7 @@ void BreakoutWatcher::RunMaintenance(IdentitiesByCall identities, WallTime max_j
   if (identities.empty()) {
     poll_time_ = silence_time_ = loss_time_ = std::nullopt;
     has_connected_participant_ = false;
+    lost_rooms_.clear();
     return;
   }
   if (poll_time_ && now - *poll_time_ < kPollInterval) return;
@@ -97,6 +105,7 @@ Task<bool> BreakoutWatcher::PollBreakouts(IdentitiesByCall identities, WallTime 
   using Answer = std::pair<CallId, Result<BreakoutPresence>>;
   const Membership& membership = context_.membership;
   std::set<std::pair<CallId, std::string>> visited;
+  std::set<std::string> lost_rooms;
   std::optional<Timestamp> loss_time;
   bool has_connected_participant = false;
   bool is_complete = true;
@@ -122,6 +131,7 @@ Task<bool> BreakoutWatcher::PollBreakouts(IdentitiesByCall identities, WallTime 
         membership.GetRemoteNodes()->RefreshHome(answer.first);
       has_connected_participant |= response->has_connected_participant;
       if (response->has_connected_participant) presence_time_ = context_.scheduler.GetWallTime();
+      lost_rooms.insert(response->lost_rooms.begin(), response->lost_rooms.end());
       if (response->loss_age)
         loss_time = std::max(loss_time, std::optional(context_.scheduler.GetNow() - *response->loss_age));
       for (const auto& [identity, destination] : response->destinations) {
@@ -131,6 +141,7 @@ Task<bool> BreakoutWatcher::PollBreakouts(IdentitiesByCall identities, WallTime 
     }
   }
   loss_time_ = loss_time;
+  lost_rooms_ = std::move(lost_rooms);
   has_connected_participant_ = has_connected_participant;
   co_return is_complete;
 }

@@ -15,8 +15,10 @@ struct BreakoutPresence {
   std::map<std::string, CallId> destinations;
   // False also if the call has another home.
   bool has_head = false;
+  // The identities of the rooms that the failure of a node has disconnected.
+  std::set<std::string> lost_rooms;
 
-  RONDE_SERIALIZE(has_connected_participant, loss_age, destinations, has_head)
+  RONDE_SERIALIZE(has_connected_participant, loss_age, destinations, has_head, lost_rooms)
 };
 
 // From the controller of a main call to that of a breakout, about identities that were moved there.
@@ -34,8 +36,8 @@ struct BreakoutPresenceRequest {
 };
 
 // Answers that request from the breakout's `record` and `presence`.
-BreakoutPresence DescribeBreakout(const BreakoutPresenceRequest& request, const CallRecord& record,
-                                  const PresenceTracker& presence, WallTime now);
+BreakoutPresence DescribeBreakout(const ControllerContext& context, const BreakoutPresenceRequest& request,
+                                  const CallRecord& record, const PresenceTracker& presence);
 
 // Whether a join of `identity` into the breakout with `record` continues that identity's previous session.
 bool IsPromptRejoin(const ControllerContext& context, const CallRecord& record,
@@ -63,6 +65,8 @@ class BreakoutWatcher {
   bool IsPresenceKnownSince(Timestamp time) const;
   // Whether the last poll has found a connected participant.
   bool HasConnectedParticipant() const { return has_connected_participant_; }
+  // As of the last poll. See `BreakoutPresence::lost_rooms`.
+  const std::set<std::string>& GetLostRooms() const { return lost_rooms_; }
   // Whether a participant may have lost its connection within `timeout`. A breakout's silence is a loss.
   bool HasRecentLoss(TimeDelta timeout) const;
 
@@ -79,6 +83,7 @@ class BreakoutWatcher {
   std::optional<Timestamp>
       answered_poll_time_;  // The start of the last poll that every breakout has answered.
   bool has_connected_participant_ = false;
+  std::set<std::string> lost_rooms_;
   std::optional<Timestamp> loss_time_;
   std::optional<WallTime> presence_time_;
   TaskSet tasks_;

@@ -204,7 +204,7 @@ MeetingVerdict CallCoordinator::JudgeEntry(const CallRecord& record, const std::
 std::optional<BreakoutPresence> CallCoordinator::DescribeBreakout(
     const BreakoutPresenceRequest& request) const {
   if (FindRecord() == nullptr) return std::nullopt;
-  return ronde::DescribeBreakout(request, *FindRecord(), presence_, context_.scheduler.GetWallTime());
+  return ronde::DescribeBreakout(context_, request, *FindRecord(), presence_);
 }
 
 CallCoordinator::Verdict CallCoordinator::JudgeSession(const Participant& participant) const {

@@ -20,7 +20,10 @@ struct ControllerContext {
   CallHistory* history = nullptr;            // Without it, no timeline is kept.
   MetadataStore* metadata_store = nullptr;   // ControllerService sets it for its controllers.
   AudioFeedRegistry* audio_feeds = nullptr;  // Likewise.
-  Timestamp start_time = scheduler.GetNow();
+  std::function<bool()> is_store_reachable = [] { return true; };
+  // Since when this node has run and has reached the control hosts. Before, no failed controller was
+  // replaced.
+  Timestamp availability_time = scheduler.GetNow();
 };
 
 }  // namespace ronde

@@ -544,6 +544,9 @@ void ControllerService::HandleReport(NodeIdentity edge_node, EdgeReport report,
 void ControllerService::RunMaintenance() {
   resume_witness_.RemoveExpiredResumes();
   pause_detector_.RecordActivity(context_.scheduler.GetNow());
+  if (!context_.membership.HasAuthority() || !context_.membership.IsControlPlaneReachable() ||
+      !context_.is_store_reachable())
+    context_.availability_time = context_.scheduler.GetNow();
   for (auto entry = coordinators_.begin(); entry != coordinators_.end();)
     entry = entry->second.RunMaintenance() ? std::next(entry) : coordinators_.erase(entry);
   EndAudioFeedsIf([](const CallId&) { return false; });

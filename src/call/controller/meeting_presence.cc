@@ -68,6 +68,10 @@ std::optional<TimeDelta> MeetingPresence::FindRejoinExtension(const CallRecord& 
   if (const SessionRecord* room = record.FindRoom(identity, meeting.includes);
       room != nullptr && (room->dialog->term > 0 || context_.membership.IsRevoked(room->dialog->owner)))
     return kResumeTimeout - kResumeGracePeriod;
+  // A room with a PIN has a new identity, which no move forwards to its breakout.
+  const auto is_same_caller = [&](const std::string& room) { return IsSameCaller(room, identity); };
+  if (!identity.empty() && std::ranges::any_of(breakouts_.GetLostRooms(), is_same_caller))
+    return kResumeTimeout - kResumeGracePeriod;
   if (const SessionRecord* predecessor = record.FindSession(identity);
       predecessor != nullptr && meeting.includes(*predecessor))
     return kRejoinTimeout - kResumeGracePeriod;

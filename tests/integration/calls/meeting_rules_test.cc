@@ -1,7 +1,6 @@
 // Who is in the meeting that a recording and a live stream cover, and when it ends.
 
 #include "rtc/sip/sip_credentials.h"
-#include "testing/known_issue.h"
 #include "tests/integration/calls/host_controls_test_support.h"
 #include "tests/integration/calls/rtmp_server_test_support.h"
 #include "tests/integration/recording/recorded_meeting_test_support.h"
@@ -469,8 +468,8 @@ TEST_F(BreakoutRedialTest, RoomWithAPinContinuesTheMeetingOfTheMainCall) {
   EXPECT_TRUE(IsRecordingContinued(/*has_credentials=*/false, "call"));
 }
 
-TEST_F(BreakoutRedialTest, KnownIssueRoomWithAPinContinuesTheMeeting) {
-  ExpectKnownIssue("HOSTING-2c", IsRecordingContinued(/*has_credentials=*/false));
+TEST_F(BreakoutRedialTest, RoomWithAPinContinuesTheMeeting) {
+  EXPECT_TRUE(IsRecordingContinued(/*has_credentials=*/false));
 }
 
 TEST_F(MeetingRulesTest, EdgeThatIsCutOffFromTheControllerAdmitsNobodyIntoThePreviousRecording) {
@@ -500,12 +499,16 @@ TEST_F(MeetingRulesTest, EdgeThatIsCutOffFromTheControllerAdmitsNobodyIntoThePre
   EXPECT_FALSE(IsToldOfRecording(guest));
 }
 
-TEST_F(MeetingRulesTest, KnownIssueJoinAfterALateTakeoverEndsTheStream) {
+// The parameter is true if the monitors are unreachable too, and not only etcd.
+class LateTakeoverTest : public MeetingRulesTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(LateTakeoverTest, JoinOfTheLostIdentityEndsTheStream) {
   Join("alice", controller_index_);
   StartRecordingAndStream();
   world_.RunFor(15s);
   // The successor cannot read the call before etcd returns.
   const auto set_etcd_partitioned = [&](bool is_partitioned) {
+    if (!GetParam()) return world_.GetMetadataService().SetAvailable(!is_partitioned);
     for (int index = 0; index < kNodeCount; ++index) {
       for (int control_index = 0; control_index < kNodeCount; ++control_index)
         world_.GetNetwork().SetPartitioned(cluster_.GetNodeHost(index),
@@ -521,8 +524,10 @@ TEST_F(MeetingRulesTest, KnownIssueJoinAfterALateTakeoverEndsTheStream) {
   const ScriptedParticipant& alice = StartJoining("alice", edge_index_);
   ASSERT_TRUE(world_.RunUntil([&] { return alice.IsInCall(); }, 20s));
   world_.RunFor(3s);
-  ExpectKnownIssue("MEETING-2", GetField(stream_path_, "state") == "stopped");
+  EXPECT_EQ(GetField(stream_path_, "reason"), "meeting_ended");
 }
+
+INSTANTIATE_TEST_SUITE_P(, LateTakeoverTest, testing::Bool());
 
 TEST_F(MeetingRulesTest, WhipClientIsToldOfTheRecordingAndTheStream) {
   Join("alice", edge_index_);
