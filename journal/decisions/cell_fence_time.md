@@ -26,6 +26,15 @@ Video resumed 4.4 to 5.9 s after a cell's loss, against 3 s after any other fail
 Three runs as real processes, on six CPUs of a saturated machine, gave 2,910, 3,710 and 2,918 ms. They did not alternate with the earlier build, which had 4,540 to 5,916 ms. The call in the other region was served in full.
 One run missed two speech packets between the regions, 22 s after the loss, on the link that loses 0.1%. So did 3 of the 30 seeds, and 1 of 30 before.
 
+| Other runs, one each, ms | Before | Now |
+|---|---|---|
+| `global_cell_loss.toml --scale 0.004`, p50 / p99 / longest | 4,952 / 5,669 | 2,617 / 3,269 / 3,901 |
+| A cell 140 ms from the directory's leader, longest | 5,695 | 3,835 |
+| Chromium to Firefox, between two pictures | 4,334 | 2,294 |
+
+**No false takeover.** Two simulated cells of 200 nodes with 180,000 clients, 160 ms from the other regions, lost one zone each and got it back. Their etcd peaked at 115%. A probe saw no lease with under 0.7 s left,
+and no cell was fenced. The copies' timeout ended the terms. 300 seeds of `RandomTakeoverTest` pass, and 5 of 120 random regional seeds fail, as many as before.
+
 ## The lease
 
 | Part | Before, ms | Now, ms | How |
@@ -58,8 +67,8 @@ child for that region, and redirected the partner's node to it, which waited 0.8
 ## What stands in the way
 
 - **The lease must outlast a release**, or the partner's failure stops a healthy cell. That is 0.9 s to tell its failure from an election, and up to 0.6 s for the directory. A lease of 1 s would need a directory in each region.
-- **The directory's distance counts again after the fence**: the declaration takes two transactions, the table's copy one, and each call's claim at least one. 300 ms from the directory that is 2.4 s more. This is counted, and not measured.
+- **The directory's distance counts again after the fence**: the declaration takes two transactions, the table's copy one, and each call's claim at least one. 140 ms from its leader, the resume takes about 1 s more.
 - **A phone's keyframe** takes 0.5 to 0.8 s from the call's state to the viewer. Edges could subscribe before the takeover only if they trusted a state that no home has confirmed.
 - In the first 2.25 s after a cell has become `protected`, the fence still takes up to 4.25 s.
 
-The tests are `CellLeaseTest` and `RouteRepairTest.DoesNotWaitForARevokedNodeToWhichItIsRedirected`.
+The expected failure is `CellLossTest.KnownIssueVideoResumesWithin3SecondsFarFromTheDirectory`. The tests are `CellLeaseTest` and `RouteRepairTest.DoesNotWaitForARevokedNodeToWhichItIsRedirected`.

@@ -25,6 +25,8 @@ The row of 1,300 shows that the limit has no slack. That cluster stopped at a tr
 The trace also found [a regression](../bugs/calls/event_1_write_budget_limits_large_events.md) that refused a large event on an idle cluster.
 
 One call commits about 1,700 joins per second. Of 8,000 rooms that dial within 1 s, half get 503 after 1.8 s, and join at their second attempt. 0.3.0 does the same.
+In `peak_event.toml --scale 0.05`, the simulator makes all 8,000 rooms dial again when their media starts. Their leaves precede their joins, so each is refused once to three times, within 7 s.
+That run now serves 90% of the rooms' seconds, without a violation. The commit rate of one call stands in the way: a transaction has at most 48 sessions.
 
 ## PLAN-1
 

@@ -3,7 +3,11 @@
 #include "cluster/cells/cell_lease_protocol.h"
 #include "cluster/cells/directory_keys.h"
 #include "server/node/node_incarnation.h"
+#include "testing/known_issue.h"
 #include "tests/integration/api/api_test_support.h"
+#include "tools/checker/run_report.h"
+#include "tools/simulator/simulation_run.h"
+#include "tools/workload/workload_parser.h"
 
 namespace ronde::tools {
 namespace {
@@ -108,6 +112,26 @@ TEST_P(CellLeaseTest, WaitsForTheLongLeaseFromAnOldMonitor) {
   ASSERT_TRUE(cluster_.GetMetadataService(kPartner).ApplyTransaction(
       {.writes = {{GetCellLeaseKey(ReadCell(kCell).id), ""}}}));
   EXPECT_GE(WaitForFence(), kLongLeaseFenceTimeout);
+}
+
+TEST(CellLossTest, KnownIssueVideoResumesWithin3SecondsFarFromTheDirectory) {
+  const RunReport report = CreateRunReport(*RunSimulation(*CreateRunPlan(*ParseWorkload(R"(
+duration_s = 30
+warmup_s = 5
+cluster = { burn_ns_per_pixel = 1.0 }
+regions = [{ name = "us", nodes = 5 }, { name = "eu", nodes = 5 }, { name = "asia", cells = 2, nodes = 10 }]
+region_links = [
+  { between = ["eu", "us"], round_trip_ms = 80 },
+  { between = ["us", "asia"], round_trip_ms = 140 },
+  { between = ["eu", "asia"], round_trip_ms = 160 },
+]
+calls = [{ count = 6, members = { browser = 2 }, regions = { asia = 1 }, home_region = "asia", start_s = 8, join_spread_s = 1 }]
+events = [{ at_s = 18, action = "kill_cell", region = "asia" }]
+expect = [{ figure = "cell_resume_ms.count", min = 1 }, { figure = "cell_resume_ms.max", max = 5000 }]
+)",
+                                                                                        "test.toml"))));
+  ASSERT_TRUE(report.is_successful) << report.summary;
+  ExpectKnownIssue("OPEN-54", report.metrics.at("cell_resume_ms").at("max").to_number<double>() <= 3000);
 }
 
 }  // namespace
