@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/failover_budget.h"
+
 namespace ronde::tools {
 namespace {
 
@@ -12,6 +14,9 @@ constexpr TimeDelta kProbeTimeout = 2s;
 constexpr size_t kMaxRefusalCount = 2;
 // Up to twice as long, at random.
 constexpr TimeDelta kMinReturnProbeInterval = 1s;
+// From a region's first answer to the next probe. A move freezes a phone's video, which must not extend the
+// recovery of a region that has just returned.
+constexpr TimeDelta kReturnDelay = kFailoverDeadline;
 
 }  // namespace
 
@@ -84,17 +89,25 @@ void RegionSelector::HandleSession(const SocketAddress& node,
 }
 
 void RegionSelector::ScheduleReturnProbe() {
-  if (unavailable_indexes_.empty()) return return_probes_.clear();
+  if (unavailable_indexes_.empty()) {
+    answering_indexes_.clear();
+    return return_probes_.clear();
+  }
   return_timer_.StartAfter(kMinReturnProbeInterval +
                            TimeDelta(scheduler_.GenerateRandom() % kMinReturnProbeInterval.count()));
 }
 
 void RegionSelector::ProbeUnavailableRegions() {
   return_probes_.clear();
+  const std::set<size_t> previous_indexes = std::exchange(answering_indexes_, {});
   for (const size_t index : unavailable_indexes_) {
-    return_probes_.emplace_back(
-        scheduler_, network_, link_, regions_[index][scheduler_.GenerateRandom() % regions_[index].size()],
-        "/v1/signal", EmulatedWebSocket::ConnectCallbacks{[this, index] { CompareRegions(index); }, [] {}});
+    const auto handle_open = [this, index, had_answer = previous_indexes.contains(index)] {
+      answering_indexes_.insert(index);
+      had_answer ? CompareRegions(index) : return_timer_.StartAfter(kReturnDelay);
+    };
+    return_probes_.emplace_back(scheduler_, network_, link_,
+                                regions_[index][scheduler_.GenerateRandom() % regions_[index].size()],
+                                "/v1/signal", EmulatedWebSocket::ConnectCallbacks{handle_open, [] {}});
   }
   ScheduleReturnProbe();
 }

@@ -56,6 +56,7 @@ class RegionSelector {
 
   std::optional<size_t> session_index_;
   std::set<size_t> unavailable_indexes_;
+  std::set<size_t> answering_indexes_;  // Those of them that have answered their last probe.
   std::list<EmulatedWebSocket> return_probes_;
   std::function<void(const SocketAddress&)> on_nearer_node_;
   Timer return_timer_{scheduler_, [this] { ProbeUnavailableRegions(); }};

@@ -4,6 +4,9 @@ import { SignallingConnection } from "./signalling_connection.js";
 const PROBE_TIMEOUT_MS = 2000;
 // Up to twice as long, at random.
 const MIN_RETURN_PROBE_INTERVAL_MS = 1000;
+// From a region's first answer to the next probe. A move freezes a phone's video, which must not extend the
+// recovery of a region that has just returned.
+const RETURN_DELAY_MS = 3000;
 
 /**
  * Returns the first of the signalling URLs to complete a WebSocket handshake. That takes at least two round
@@ -30,6 +33,8 @@ export class RegionSelector {
   private region: string[] | undefined;
   /** Those that have not answered. They are probed until they do. */
   private readonly unavailableRegions = new Set<string[]>();
+  /** The one of them that answered the last probe first. */
+  private answeringRegion: string[] | undefined;
   private returnTimer: number | undefined;
   private isStopped = false;
 
@@ -91,21 +96,24 @@ export class RegionSelector {
     });
   }
 
-  private scheduleReturnProbe(): void {
+  private scheduleReturnProbe(delayMs = MIN_RETURN_PROBE_INTERVAL_MS * (1 + Math.random())): void {
+    if (this.unavailableRegions.size === 0) this.answeringRegion = undefined;
     if (this.isStopped || this.returnTimer !== undefined || this.unavailableRegions.size === 0) return;
-    const delayMs = MIN_RETURN_PROBE_INTERVAL_MS * (1 + Math.random());
     this.returnTimer = setTimeout(() => void this.probeUnavailableRegions(), delayMs);
   }
 
   private async probeUnavailableRegions(): Promise<void> {
     if (this.region) this.unavailableRegions.delete(this.region);
     const returnedUrl = await selectFastestUrl([...this.unavailableRegions].flat()).catch(() => undefined);
-    const nearestUrl = returnedUrl && (await this.findNearestUrl());
+    const returnedRegion = returnedUrl === undefined ? undefined : this.findRegion(returnedUrl);
+    const isFirstAnswer = returnedRegion !== undefined && returnedRegion !== this.answeringRegion;
+    this.answeringRegion = returnedRegion;
+    const nearestUrl = returnedUrl && !isFirstAnswer && (await this.findNearestUrl());
     if (nearestUrl && !this.isStopped) {
       if (this.findRegion(nearestUrl) !== this.region) this.onNearerUrl(nearestUrl);
       else this.unavailableRegions.delete(this.findRegion(returnedUrl)!);
     }
     this.returnTimer = undefined;
-    this.scheduleReturnProbe();
+    this.scheduleReturnProbe(isFirstAnswer ? RETURN_DELAY_MS : undefined);
   }
 }
