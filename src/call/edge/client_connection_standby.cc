@@ -25,9 +25,11 @@ Status ClientConnection::StartStandby(JoinRequest join, PreparedOffer offer) {
       std::make_unique<Standby>(Standby{std::move(join), std::move(offer.track_indexes), std::move(session)});
   join_timer_.Stop();
   SendJoined(std::move(answer_sdp));
+  // The error can cross the client's `switch`, and `conflict` would end its call. A resume follows a move, or
+  // is refused with the cause.
   standby_->registration = call.AddStandby(admission_.participant, [this] {
     CloseWithError(
-        {ErrorCode::kConflict, "the standby's participant is not in the call, or has a later connection"});
+        {ErrorCode::kUnavailable, "the standby's participant is not in the call, or has a later connection"});
   });
   host_.context.counters.Increment("edge_standbys");
   return kOk;

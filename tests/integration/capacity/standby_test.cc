@@ -88,17 +88,31 @@ TEST_F(StandbyTest, SwitchNeedsNoControllerAndKeepsAMute) {
 
 TEST_F(StandbyTest, EndsBeforeARemovalIsConfirmed) {
   RequestJson("POST", "/v1/calls/call/participants/guest/remove");
-  ExpectClosedStandby("conflict");
+  ExpectClosedStandby("unavailable");
+}
+
+// A client that has switched meanwhile would take `conflict` for its replacement, and would not resume.
+TEST_F(StandbyTest, EndsWithAMoveThatAResumeFollows) {
+  const std::string resume_token = guest_->GetResumeToken();
+  RequestJson("POST", "/v1/calls/call/participants/guest/move", R"({"call_id":"call.breakout-1"})");
+  ExpectClosedStandby("unavailable");
+  cluster_.KillNode(guest_->node_index);
+  world_.RunFor(2s);
+  standby_->is_standby = false;
+  standby_->SetResumeToken(resume_token);
+  standby_->Connect(standby_->node_index);
+  ASSERT_TRUE(world_.RunUntil([&] { return standby_->IsInCall(); }, 3s));
+  EXPECT_EQ(RequestJson("GET", "/v1/calls/call.breakout-1").at("participant_count"), 1);
 }
 
 TEST_F(StandbyTest, EndsWithALeave) {
   guest_->SendMessage(R"({"type":"leave"})");
-  ExpectClosedStandby("conflict");
+  ExpectClosedStandby("unavailable");
 }
 
 TEST_F(StandbyTest, EndsWhenItsIdentityJoinsAgain) {
   Join("guest", api_node_index_);
-  ExpectClosedStandby("conflict");
+  ExpectClosedStandby("unavailable");
 }
 
 // The new controller has never listed the guest, whose edge has failed.
@@ -108,7 +122,7 @@ TEST_F(StandbyTest, EndsWhenItsIdentityJoinsAgainUnderANewController) {
   ASSERT_TRUE(standby_->is_open);
   Join("guest", api_node_index_);
   world_.RunFor(100ms);
-  ExpectClosedStandby("conflict");
+  ExpectClosedStandby("unavailable");
 }
 
 TEST_F(StandbyTest, RefusesTheTokenOfAnotherParticipant) {
