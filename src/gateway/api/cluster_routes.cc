@@ -1,6 +1,7 @@
 #include "gateway/api/cluster_routes.h"
 
 #include "cluster/membership/membership_keys.h"
+#include "cluster/membership/write_check.h"
 #include "gateway/api/integer_parameter.h"
 #include "gateway/api/json_conversion.h"
 #include "gateway/api/page_query.h"
@@ -11,7 +12,6 @@ namespace {
 
 namespace json = boost::json;
 
-constexpr std::string_view kWriteCheckKey = "/ronde/write-check";
 // Bounds the writes that status requests cause, per node that answers them.
 constexpr TimeDelta kWriteCheckInterval = 5s;
 constexpr std::string_view kFailedState = "failed";

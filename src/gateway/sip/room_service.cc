@@ -7,12 +7,16 @@
 #include "call/edge/refused_join.h"
 #include "call/protocol/pin_identity.h"
 #include "cluster/membership/cluster_clock.h"
+#include "cluster/membership/write_check.h"
 #include "gateway/sip/room_responses.h"
 #include "rtc/sdp/sdp_document.h"
 #include "rtc/sip/sip_credentials.h"
 
 namespace ronde {
 namespace {
+
+// Bounds a count and not an age, because some rooms ignore the successor's Contact for the whole call.
+constexpr size_t kMaxMovedDialogCount = 10'000;
 
 uint64_t CreatePortSeed(const RoomContext& context, const KeyRing& key) {
   const Bytes input = Serialize(std::tuple(std::string("rtp-ports"), context.membership.GetSelf().identity,
@@ -38,6 +42,7 @@ RoomService::RoomService(EdgeService& edge, MetadataStore& metadata_store, const
                port_pool_,
                std::bind_front(&RoomService::SelectRtpLoop, this),
                bfcp_transport_},
+      metadata_store_(metadata_store),
       main_rtp_loop_(context_.scheduler, context_.counters, network),
       request_limiter_(&network.trunks),
       lease_(context_.scheduler, context_.membership),
@@ -87,10 +92,20 @@ size_t RoomService::MoveRooms() {
       {sessions_.size(), dial_agent_.GetDialCount(), endpoint_.MayRetransmit() ? 1U : 0U});
 }
 
+// A handover stops a room's media, and ends its call unless a standby commits a claim. The flags of the
+// membership show an outage too late, so a write checks that etcd can commit now.
 void RoomService::RelocateRooms(size_t count) {
-  for (auto& [key, session] : sessions_) {
-    if (count > 0 && (session.FindHandover() != nullptr || session.Relocate())) --count;
-  }
+  if (sessions_.empty()) return;
+  metadata_store_.ExecuteTransaction(
+      {.writes = {{std::string(kWriteCheckKey), ""}}, .priority = MetadataPriority::kUrgent},
+      guard_.Bind([this, count](const Result<MetadataResponse>& response) {
+        if (!response) return;
+        size_t moving_count = 0;
+        for (auto& [key, session] : sessions_) {
+          if (moving_count < count && (session.FindHandover() != nullptr || session.Relocate()))
+            ++moving_count;
+        }
+      }));
 }
 
 void RoomService::HangUpRooms() {
@@ -135,7 +150,9 @@ std::optional<SipMessage> RoomService::HandleRequestOutsideDialog(const SipMessa
     const bool is_for_predecessor =
         user.starts_with(kContactUserPrefix) &&
         user != FormatContactUser(context_.membership.GetSelf().identity.incarnation);
-    const bool may_have_moved = is_draining_ && request.method != "BYE";
+    const bool may_have_moved =
+        request.method != "BYE" &&
+        (is_draining_ || std::ranges::count(moved_tag_hashes_, ComputeHash(AsBytes(request.to.tag))) > 0);
     return is_for_predecessor || may_have_moved
                ? CreateRefusal(request, 500, "the call is moving to another node", tag)
                : CreateRefusal(request, 481, "no such dialog", tag);
@@ -229,16 +246,25 @@ RtpLoop& RoomService::SelectRtpLoop() {
 
 RoomSession* RoomService::CreateSession(RoomRecord&& record) {
   const SessionKey key(record.dialog.call_id, record.dialog.remote.tag);
-  const auto [entry, is_new] = sessions_.try_emplace(key, context_, std::move(record),
-                                                     [this, key] { sessions_.erase(SessionKey(key)); });
+  std::erase(moved_tag_hashes_, ComputeHash(AsBytes(record.dialog.local.tag)));
+  const auto [entry, is_new] =
+      sessions_.try_emplace(key, context_, std::move(record), [this, key] { EraseSession(key); });
   return is_new ? &entry->second : nullptr;
+}
+
+void RoomService::EraseSession(const SessionKey& key) {
+  const auto session = sessions_.find(key);
+  if (session->second.HasMoved()) {
+    moved_tag_hashes_.push_back(ComputeHash(AsBytes(session->second.GetLocalTag())));
+    if (moved_tag_hashes_.size() > kMaxMovedDialogCount) moved_tag_hashes_.pop_front();
+  }
+  sessions_.erase(session);
 }
 
 void RoomService::Dial(RoomRecord&& record, DialAttempt::Options options) {
   const auto key = std::make_shared<SessionKey>(record.dialog.call_id, "");
   RoomSession& session =
-      sessions_
-          .try_emplace(*key, context_, std::move(record), [this, key] { sessions_.erase(SessionKey(*key)); })
+      sessions_.try_emplace(*key, context_, std::move(record), [this, key] { EraseSession(*key); })
           .first->second;
   session.Dial(std::move(options), [this, key](const OutgoingInvite::Answer& answer) {
     const SipDialog& dialog = answer.dialog;

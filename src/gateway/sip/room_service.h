@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "gateway/sip/dial_agent.h"
 #include "gateway/sip/dialog_store.h"
 #include "gateway/sip/entry_gate.h"
@@ -20,7 +22,7 @@ class RoomService {
 
   // For a drain. Starts a batch of handovers, and returns the number of rooms that are still here.
   size_t MoveRooms();
-  // For a saturated node: starts the handover of up to `count` rooms.
+  // For a saturated node: starts the handover of up to `count` rooms, if etcd accepts a write.
   void RelocateRooms(size_t count);
   // Call just before the node leaves, so that no room waits for a takeover that cannot reach it.
   void HangUpRooms();
@@ -42,11 +44,13 @@ class RoomService {
   RtpLoop& SelectRtpLoop();
   // Returns null if the dialog has a session already.
   RoomSession* CreateSession(RoomRecord&& record);
+  void EraseSession(const SessionKey& key);
   void Dial(RoomRecord&& record, DialAttempt::Options options);
   void StopDial(const std::string& sip_call_id, std::string_view cause);
 
   const KeyRing token_key_;
   const RoomContext context_;
+  MetadataStore& metadata_store_;
   InlineRtpLoop main_rtp_loop_;
   size_t next_rtp_loop_index_ = 0;
   bool is_draining_ = false;
@@ -59,11 +63,14 @@ class RoomService {
   DialogStore dialog_store_;
   RtpPortPool port_pool_;
   std::map<SessionKey, RoomSession> sessions_;
+  // The local tags' hashes of the last dialogs that were handed over, the newest last.
+  std::deque<uint64_t> moved_tag_hashes_;
   RoomStandby standby_;
   Registration relay_handler_;
   Registration keypad_handler_;
   DialAgent dial_agent_;
   Timer dial_drain_timer_;
+  CallbackGuard guard_;
 };
 
 }  // namespace ronde

@@ -713,7 +713,8 @@ void RoomSession::FinishHandover(bool is_successful) {
   if (state_ != State::kHandingOver) return;
   // A successor uses the same relay node, and may have reached the room without this node.
   const bool may_have_moved = handover_->HasSuccessor() && SelectRelayNode();
-  if (!is_successful && !may_have_moved) {
+  has_moved_ = is_successful || may_have_moved;
+  if (!has_moved_) {
     SendBye("no other node took the call over: dial again");
     replicator_.DeleteRecord(/*has_left=*/false);
   }

@@ -39,6 +39,8 @@ class RoomSession {
   bool Relocate();
   // Null unless a handover is in progress.
   RoomHandover* FindHandover() { return state_ == State::kHandingOver ? &*handover_ : nullptr; }
+  // Whether the dialog may continue on a successor after this session has ended.
+  bool HasMoved() const { return has_moved_; }
   // For a `RoomKeypadMessage`.
   void SetKeypadState(const KeypadState& state) { media_.SetKeypadState(state); }
   // Tells the room `cause` with a refusal or a BYE.
@@ -155,6 +157,7 @@ class RoomSession {
   Backoff status_backoff_;
   std::optional<Timestamp> status_repeat_time_;  // Present after an INFO with a status has failed.
   bool is_superseded_ = false;
+  bool has_moved_ = false;
   Timestamp refresh_time_;
   bool has_probed_direct_path_ = false;
   bool has_adopted_flow_ = false;

@@ -1,0 +1,106 @@
+// The SIP dialogs of rooms whose node is saturated.
+
+#include "cluster/membership/write_check.h"
+#include "testing/known_issue.h"
+#include "tests/integration/sip/sip_room_test_support.h"
+
+namespace ronde::tools {
+namespace {
+
+constexpr int kRoomCount = 16;
+
+class RoomRelocationTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(cluster_.WaitUntilReady());
+    world_.RunFor(1s);
+    for (int index = 0; index < kRoomCount; ++index) {
+      ScriptedRoom& room = rooms_.emplace_back(world_, cluster_, CreateSdp());
+      ASSERT_EQ(room.Dial(0, "call").status, 200);
+      room.StartCamera();
+    }
+    world_.RunFor(3s);
+  }
+
+  void SaturateNode() { ASSERT_TRUE(cluster_.SetNodeSlowdown(0, 30)); }
+  void RecoverNode() { ASSERT_TRUE(cluster_.SetNodeSlowdown(0, 1)); }
+
+  // Counts the rooms that have received such a request.
+  int64_t CountRooms(std::string_view method) const {
+    return std::ranges::count_if(rooms_,
+                                 [&](const ScriptedRoom& room) { return room.CountRequests(method) > 0; });
+  }
+
+  // Also waits for the timeout of any handover.
+  void RecoverNodeLater() {
+    world_.RunFor(3s);
+    RecoverNode();
+    world_.RunFor(20s);
+  }
+
+  void ExpectRoomsToStay() {
+    RecoverNodeLater();
+    EXPECT_EQ(CountRooms("BYE"), 0);
+    for (ScriptedRoom& room : rooms_) room.frames.clear();
+    world_.RunFor(1s);
+    for (const ScriptedRoom& room : rooms_) EXPECT_FALSE(room.frames.empty());
+  }
+
+  simulation::SimulatedWorld world_{1, /*thread_count=*/1};
+  SimulatedCluster cluster_{world_, {.node_count = 4, .burn_ns_per_pixel = 1, .node_core_count = 1}};
+  std::deque<ScriptedRoom> rooms_;
+};
+
+TEST_F(RoomRelocationTest, PreviousNodeDoesNotEndTheDialogOfARelocatedRoom) {
+  std::vector<SipDialog> previous_dialogs;
+  previous_dialogs.reserve(rooms_.size());
+  for (const ScriptedRoom& room : rooms_) previous_dialogs.push_back(room.dialog);
+  SaturateNode();
+  world_.RunFor(3s);
+  RecoverNode();
+  world_.RunFor(1s);
+  ASSERT_GT(CountRooms("INVITE"), 0);
+
+  for (int index = 0; index < kRoomCount; ++index) {
+    ScriptedRoom& room = rooms_[index];
+    if (room.CountRequests("INVITE") == 0) continue;
+    // A retransmission keeps its destination and its Request-URI.
+    room.dialog = previous_dialogs[index];
+    EXPECT_EQ(room.SendRequest(room.CreateRequest("INFO")).status, 500);
+    room.dialog.remote.tag = "unknown";
+    EXPECT_EQ(room.SendRequest(room.CreateRequest("INFO")).status, 481);
+  }
+}
+
+TEST_F(RoomRelocationTest, RoomsStayDuringAnOutageOfEtcd) {
+  world_.GetMetadataService().SetAvailable(false);
+  world_.RunFor(4s);
+  SaturateNode();
+  ExpectRoomsToStay();
+}
+
+TEST_F(RoomRelocationTest, RoomsStayIfEtcdFailsJustBeforeTheirRelocation) {
+  SaturateNode();
+  world_.RunFor(100ms);
+  world_.GetMetadataService().SetAvailable(false);
+  ExpectRoomsToStay();
+}
+
+TEST_F(RoomRelocationTest, RoomsStayWhileEtcdIsAtItsQuota) {
+  world_.GetMetadataService().SetFull(true);
+  SaturateNode();
+  ExpectRoomsToStay();
+}
+
+// The node releases rooms that no standby can claim any more.
+TEST_F(RoomRelocationTest, KnownIssueRoomsStayIfEtcdFailsRightAfterTheWriteCheck) {
+  simulation::SimulatedMetadataService& etcd = world_.GetMetadataService();
+  SaturateNode();
+  ASSERT_TRUE(world_.RunUntil([&] { return etcd.GetEntries().contains(std::string(kWriteCheckKey)); }, 3s));
+  etcd.SetFull(true);
+  RecoverNodeLater();
+  ExpectKnownIssue("RELOC-1", CountRooms("BYE") == 0);
+}
+
+}  // namespace
+}  // namespace ronde::tools
