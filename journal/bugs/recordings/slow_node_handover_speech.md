@@ -13,3 +13,4 @@ Found by the simulator's speech check, once its media socket had the queue of a 
 **Cost.** Such a client's departure from its previous node is reported 0.5 s later.
 
 **What remains.** With `factor = 18` and seed 3, speech is still missing without a marker. The likely cause, not confirmed, is that the socket drops audio that has waited 0.45 s, which no session learns of.
+A model tester later confirmed that on real processes: see [RELOC-4](reloc_4_stale_speech.md).

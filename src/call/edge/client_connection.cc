@@ -23,8 +23,8 @@ constexpr TimeDelta kHttpCommitTimeout = 3s;
 constexpr DataRate kMinMovableLinkRate = DataRate::FromKbps(2'000);
 // A shorter queue holds less than one audio packet of a sender.
 constexpr TimeDelta kMaxQueueDelay = 10ms;
-// Exceeds the age at which the media socket drops audio.
-constexpr TimeDelta kQueueDrainTimeout = 500ms;
+// Added to the last audio packet's queue delay, because the queue may still grow.
+constexpr TimeDelta kQueueDrainMargin = 500ms;
 
 // Returns the index of the track that carries the source, and orders its layers as declared.
 Result<int> PrepareSourceTrack(const SourceDeclaration& declaration, RtpParameters& parameters) {
@@ -571,9 +571,9 @@ void ClientConnection::Close() {
   pending_join_ = {};
   move_follower_.reset();
   // On a slow node, the end of the signalling connection overtakes the speech in the media socket's queue.
-  const bool has_queued_speech = is_moving_ && session_ && session_->GetAudioQueueDelay() > kMaxQueueDelay;
+  const TimeDelta queue_delay = is_moving_ && session_ ? session_->GetAudioQueueDelay() : 0us;
   close_timer_.StartNoLaterThan(host_.context.scheduler.GetNow() +
-                                (has_queued_speech ? kQueueDrainTimeout : 0ms));
+                                (queue_delay > kMaxQueueDelay ? queue_delay + kQueueDrainMargin : 0us));
 }
 
 }  // namespace ronde

@@ -39,6 +39,9 @@ ParticipantAccess GetCurrentAccess(const EdgeCall& call, const Participant& part
                        ToInteger(call.GetState().settings_version) < call.GetSettings().exclusion_sequence;
   return access;
 }
+// A packet that is missing from a longer input queue may have reached this node: the socket overflows, and
+// `StaleMediaFilter` takes large audio packets for video.
+constexpr TimeDelta kMaxLosslessQueueDelay = 250ms;
 
 }  // namespace
 
@@ -519,8 +522,12 @@ void ParticipantSession::HandleFrame(const ReceivedFrame& received) {
   }
   if (source.kind != SourceKind::kScreen) DetectInterruption(received.arrival_time);
   if (source.audio_ingress) {
+    const TimeDelta queue_delay = last_frame_time_ - received.arrival_time;
+    if (received.lost_packet_count > 0 && last_audio_time_ && !are_sources_hidden_ &&
+        std::max(queue_delay, audio_queue_delay_) > kMaxLosslessQueueDelay)
+      call_.GetAudio().MarkUnrecordedInterval(last_frame_time_ - *last_audio_time_, queue_delay);
     last_audio_time_ = received.arrival_time;
-    audio_queue_delay_ = last_frame_time_ - received.arrival_time;
+    audio_queue_delay_ = queue_delay;
   }
   // A sender has no ownership record, so its connection generation serves as its streams' epoch.
   received.frame->epoch = Epoch{participant_.generation};

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "rtc/ice/datagram_kind.h"
 #include "testing/known_issue.h"
 #include "tests/integration/api/api_test_support.h"
 #include "tests/integration/sip/scripted_room_test_support.h"
@@ -110,6 +111,41 @@ TEST_F(DiscardedSpeechTest, KeepsTheSpeechThatOvertakesTheSwitchToAStandby) {
   standby.SendMessage(FormatSwitchMessage({previous.GetResumeToken()}));
   world_.RunFor(2s);
   EXPECT_THAT(StopAndExpectCoverage(), IsEmpty());
+}
+
+// The first three packets that reach a node in a stall are lost, as when its socket drops them.
+class LongInputQueueTest : public DiscardedSpeechTest {
+ protected:
+  void LoseInputInStall(TimeDelta stall_duration) {
+    StartSpeaker(0);
+    StartRecording();
+    world_.RunFor(3s);
+    cluster_.SetNodePaused(0, true);
+    world_.RunFor(stall_duration);
+    // The filter runs when the node reads its socket.
+    world_.GetNetwork().SetDatagramFilter(
+        [this](const SocketAddress& source, const SocketAddress&, ByteView datagram) {
+          return world_.FindHost(source) != &client_host_ ||
+                 ClassifyDatagram(datagram) != DatagramKind::kRtp || ++packet_count_ > 3;
+        });
+    cluster_.SetNodePaused(0, false);
+    world_.RunFor(2s);
+    world_.GetNetwork().SetDatagramFilter({});
+  }
+
+  int packet_count_ = 0;
+};
+
+TEST_F(LongInputQueueTest, MarksTheSpeechThatIsMissingFromIt) {
+  LoseInputInStall(360ms);
+  EXPECT_THAT(StopAndExpectCoverage(), testing::SizeIs(1));
+}
+
+TEST_F(LongInputQueueTest, LossBeforeAShortQueueIsTheNetworks) {
+  LoseInputInStall(200ms);
+  RequestJson("POST", path_ + "/stop");
+  world_.RunFor(3s);
+  EXPECT_EQ(RequestJson("GET", path_).at("speech_gaps"), json::array());
 }
 
 // The speaker sends nothing for the last 3 s before the stop.
