@@ -1,6 +1,7 @@
 #include "recording/model/timeline.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "media/model/recording_sink.h"
 #include "recording/model/track_timeline.h"
@@ -200,6 +201,20 @@ void AddTail(CaptureTime stop_time, CaptureTime speech_end_time, RecordingTimeli
   }
 }
 
+// The writer of an empty call finishes before the recording stops, and that stop is backdated. The last
+// segment has its tail from then on, so that a live playlist does not list it without one.
+void AddProvisionalTail(const RecordingRecord& record, CaptureTime speech_end_time,
+                        RecordingTimeline& timeline) {
+  const auto may_add_segments = [](const Ledger& ledger) { return !ledger.IsTrack() && !ledger.IsClosed(); };
+  if (timeline.segments.empty() || std::ranges::any_of(record.ledgers, may_add_segments)) return;
+  // The last segment of a failed writer may have been listed before its ledger was closed.
+  if (std::ranges::find(record.ledgers | std::views::reverse, false, &Ledger::IsTrack)->HasFailed()) return;
+  const CaptureTime video_end_time = timeline.segments.back().end_time;
+  const bool ends_with_gap = !timeline.gaps.empty() && timeline.gaps.back().end_time > video_end_time;
+  if (!ends_with_gap && speech_end_time <= video_end_time + kMaxRecordedFrameInterval + kMaxRequestDelay)
+    timeline.tail_duration = std::max(0us, speech_end_time - video_end_time);
+}
+
 // Playback starts with the first entry, so speech that is earlier needs a gap.
 void MarkEarlySpeech(const RecordingRecord& record, RecordingTimeline& timeline) {
   const CaptureTime first_time = GetStartTime(timeline);
@@ -335,6 +350,7 @@ RecordingTimeline CreateTimeline(RecordingSummary summary, const RecordingRecord
   MarkMissingStart(record, timeline);
   if (record.plays_all_speech) AddLead(record, timeline);
   if (record.plays_all_speech && record.stop_time) AddTail(stop_time, speech_end_time, timeline);
+  if (record.plays_all_speech && !record.stop_time) AddProvisionalTail(record, speech_end_time, timeline);
   MarkEarlySpeech(record, timeline);
   UpdateHealth(timeline);
   return timeline;

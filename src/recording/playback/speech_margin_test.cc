@@ -73,6 +73,22 @@ TEST_F(SpeechMarginTest, LivePlaylistWithholdsTheLastSegmentUntilItsTailIsFinal)
   EXPECT_EQ(CreatePlaylist(ReadTimeline(), PlaylistKind::kLive).entries.size(), 2);
 }
 
+TEST_F(SpeechMarginTest, LivePlaylistOfAnEmptyCallWithholdsTheLastSegmentUntilTheStop) {
+  SetSpeech(10s, 14'100ms);
+  const std::string final_text = FormatPlaylist(CreatePlaylist(ReadTimeline(), PlaylistKind::kLive));
+  record_.stop_time.reset();
+  const auto create_playlist = [&] {
+    return CreatePlaylist(ReadTimeline(RecordingState::kRecording), PlaylistKind::kLive);
+  };
+  EXPECT_EQ(create_playlist().entries.size(), 1);
+  EXPECT_THAT(final_text, testing::StartsWith(FormatPlaylist(create_playlist())));
+  // Speech that ends with the video, or that continues beyond any tail, delays no segment.
+  for (const TimeDelta speech_end_time : {14s, 15s}) {
+    SetSpeech(10s, speech_end_time);
+    EXPECT_EQ(create_playlist().entries.size(), 2);
+  }
+}
+
 TEST_F(SpeechMarginTest, RecordingOfAnEarlierReleaseKeepsItsTimeline) {
   record_.plays_all_speech = false;
   SetSpeech(10s, 14'400ms);
