@@ -23,7 +23,6 @@ bool RecordingEdit::ApplyTo(RecordingRecord& record) const {
   switch (type) {
     case Type::kCreate:
       record.start_time = time;
-      record.plays_all_speech = true;
       record.continued_id = continued_id;
       break;
     case Type::kBind:

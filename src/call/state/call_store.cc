@@ -505,7 +505,12 @@ Task<Result<std::vector<StoredRecording>>> CallStore::AddRecordingWrites(
   for (const RecordingEdit& edit : edits) {
     if (edit.type == RecordingEdit::Type::kCreate) {
       const uint32_t generation = GetGeneration(context_.membership.GetSelf().identity.incarnation);
-      recordings.push_back({edit.recording_id, {.cluster_generation = generation}});
+      // Any node can play or upload the recording, and all of them must compute the same timeline.
+      const bool plays_all_speech =
+          std::ranges::all_of(context_.membership.GetLiveNodes(),
+                              [](const NodeRecord& node) { return node.can_play_all_speech == true; });
+      recordings.push_back(
+          {edit.recording_id, {.cluster_generation = generation, .plays_all_speech = plays_all_speech}});
     } else if (recordings.empty() || recordings.back().id != edit.recording_id) {
       Result<StoredRecording> stored = co_await context_.catalog.ReadRecording(edit.recording_id);
       if (!stored && stored.GetError().code == ErrorCode::kUnavailable) co_return stored.GetError();

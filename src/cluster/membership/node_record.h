@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 #include <span>
 #include <string>
 
@@ -26,12 +27,14 @@ struct NodeRecord {
   DrainState drain_state = DrainState::kNone;  // From a key of its own, so it is not serialized.
   // The node cannot reach the metadata store, although the monitors can. Likewise from a key of its own.
   bool is_detached = false;
+  std::optional<bool> unused_flag;  // Only release 0.2.1 sets it, and nothing reads it.
+  // It obeys `RecordingRecord::plays_all_speech`. Absent up to release 0.3.0.
+  std::optional<bool> can_play_all_speech;
 
   bool IsDraining() const { return drain_state != DrainState::kNone; }
   bool IsSchedulable() const { return !IsDraining() && !is_detached; }
   bool operator==(const NodeRecord&) const = default;
-  // Release 0.2.1 stored a sixth field, a flag. The next field must be the seventh.
-  RONDE_SERIALIZE(identity, zone, peer_address, public_url, encoder_slots)
+  RONDE_SERIALIZE(identity, zone, peer_address, public_url, encoder_slots, unused_flag, can_play_all_speech)
 };
 
 inline NodeId GetNodeId(const NodeRecord& node) { return node.identity.id; }

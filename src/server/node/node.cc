@@ -52,7 +52,8 @@ void Node::StartRegistration() {
                         .zone = config_.zone,
                         .peer_address = config_.peer_address,
                         .public_url = config_.public_url,
-                        .encoder_slots = config_.encoder_slots};
+                        .encoder_slots = config_.encoder_slots,
+                        .can_play_all_speech = true};
   membership_agent_ = std::make_unique<MembershipAgent>(
       MembershipAgent::Config{self, config_.monitor_addresses,
                               [this] { return ListKeyFingerprints(keys_.token_key); }},
