@@ -27,6 +27,8 @@ constexpr TimeDelta kLongRequestTimeout = 15s;
 constexpr TimeDelta kRetryDuration = 20s;
 // How long after its call a recording that the cluster must stop is polled. The checker has the deadline.
 constexpr TimeDelta kAutomaticStopTimeout = 180s;
+// The documented bound of `GetLeadDuration` for a recording's first segment. Other segments have no lead.
+constexpr TimeDelta kMaxLeadDuration = 500ms;
 
 // The polls are not part of the workload, so the thousands of calls outside a media sample send few.
 TimeDelta GetStatePollInterval(bool has_media) { return has_media ? kPollInterval : 30s; }
@@ -271,8 +273,15 @@ void RecordingClient::AddFinalListing(const json::value& listing) {
   first_segment_position_ = segments.size();
   const TimeDelta saved_end = segments.empty() ? TimeDelta::min() : segments.back().listing.end;
   const size_t first_gap_position = gaps.size();
-  for (const json::value& segment : GetArray(listing, "segments"))
+  for (const json::value& segment : GetArray(listing, "segments")) {
+    const TimeDelta max_lead_duration = segments.size() == first_segment_position_ ? kMaxLeadDuration : 0us;
+    if (GetLeadDuration(segment) > max_lead_duration) {
+      history_.error = fmt::format(
+          "the segment with index={} starts {:.6f} s before its first frame, and the limit is {} s",
+          GetInteger(segment, "index"), ToSeconds(GetLeadDuration(segment)), ToSeconds(max_lead_duration));
+    }
     segments.push_back({ReadListedSegment(segment, part_index_)});
+  }
   for (const json::value& gap : GetArray(listing, "gaps"))
     gaps.push_back({GetMicroseconds(gap, "start_us"), GetMicroseconds(gap, "end_us")});
   for (const json::value& gap : GetArray(listing, "speech_gaps"))

@@ -15,4 +15,4 @@ Found by a model tester, without any fault, and again after a takeover.
 
 **Cost.** One appended field in the head, in a location and in a start request.
 
-**Tests.** `CellTakeoverTest.MeetingAfterOneThatWasTakenOverHasAComposite`, `StreamRouterTest.AcceptsALowerEpochOnlyFromAnotherHeadOfTheCall`.
+**Tests.** `TokenLifetimeTakeoverTest.MeetingAfterOneThatWasTakenOverHasAComposite`, `StreamRouterTest.AcceptsALowerEpochOnlyFromAnotherHeadOfTheCall`.

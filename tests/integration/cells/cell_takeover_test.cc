@@ -560,8 +560,13 @@ TEST_F(CellTakeoverTest, CopiesAJoinWhoseControllerHasFailedBeforeItsCopy) {
   EXPECT_TRUE(Resume(late, 5 * partner_));
 }
 
-TEST_F(CellTakeoverTest, MeetingAfterOneThatWasTakenOverHasAComposite) {
-  token_lifetime_ = 1h;
+// The parameter is the lifetime of the first join token in hours. Over 3 hours, the finished call keeps its
+// home.
+class TokenLifetimeTakeoverTest : public CellTakeoverTest, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(Hours, TokenLifetimeTakeoverTest, testing::Values(1, 100));
+
+TEST_P(TokenLifetimeTakeoverTest, MeetingAfterOneThatWasTakenOverHasAComposite) {
+  token_lifetime_ = GetParam() * 1h;
   // A call that was not created expires with its meeting.
   ScriptedParticipant& first = Join("0", 0, call_id_ = "call");
   home_ = ListHomes(call_id_).at(0);
@@ -596,7 +601,9 @@ TEST_F(CellTakeoverTest, MeetingAfterOneThatWasTakenOverHasAComposite) {
     participant.SendMessage(R"({"type": "leave"})");
   };
   record_meeting(true);
-  ASSERT_TRUE(world_.RunUntil([&] { return std::ranges::count(ListHomes("call"), partner_) == 0; }, 100s));
+  const bool is_released =
+      world_.RunUntil([&] { return std::ranges::count(ListHomes("call"), partner_) == 0; }, 100s);
+  ASSERT_EQ(is_released, *token_lifetime_ < 3h);
   record_meeting(false);
 }
 
@@ -793,6 +800,44 @@ TEST_F(CellTakeoverTest, DeletesTheCopyWithTheCall) {
   EXPECT_THAT(list_keys(),
               Contains(testing::Field(&MetadataEntry::key, GetCallKey(kCallCopyPrefix, "call"))));
   ASSERT_TRUE(world_.RunUntil([&] { return ListHomes("call").empty(); }, 10s + kHeadRetention));
+  EXPECT_THAT(list_keys(), IsEmpty());
+}
+
+TEST_F(CellTakeoverTest, RemovalAfterTheTakeoverOfAFinishedCallOutlastsALongToken) {
+  token_lifetime_ = 100h;
+  ScriptedParticipant& first = Join("first", 0, call_id_ = "call");
+  first.SendMessage(R"({"type": "leave"})");
+  home_ = ListHomes(call_id_).at(0);
+  partner_ = 1 - home_;
+  world_.RunFor(10s + kHeadRetention + ClaimSweeper::kInterval);
+  cluster_.KillCell(home_);
+  WaitForTakeover(home_);
+  api_node_index_ = 5 * partner_;
+  Post("participants/first/remove");
+  // The removal lasts beyond its ttl_s only if the partner knows when the token expires.
+  const std::vector<MetadataEntry> entries =
+      cluster_.GetMetadataService(partner_).ReadRange({GetCallKey(kCallSettingsPrefix, call_id_)});
+  ASSERT_THAT(entries, SizeIs(1));
+  EXPECT_GT(CallSettingsFormat::Decode(entries[0].value, entries[0].key)
+                ->removals.at("first")
+                .credentials.expiry_time,
+            client_host_.GetWallTime() + 99h);
+  first.Connect(5 * partner_, /*uses_join_token=*/true);
+  EXPECT_EQ(WaitForEviction(first), "removed");
+}
+
+TEST_F(CellTakeoverTest, DeletesTheCopyOfACallWithALongTokenWhenItsCellDrains) {
+  token_lifetime_ = 100h;
+  Join("first", 0).SendMessage(R"({"type": "leave"})");
+  const int home = ListHomes("call").at(0);
+  const auto list_keys = [&] {
+    return cluster_.GetMetadataService(1 - home).ReadRange({"/ronde/calls/", true});
+  };
+  world_.RunFor(10s + kHeadRetention + ClaimSweeper::kInterval);
+  EXPECT_THAT(list_keys(),
+              Contains(testing::Field(&MetadataEntry::key, GetCallKey(kCallCopyPrefix, "call"))));
+  RequestFrom(kUsNode, "POST", fmt::format("/v1/cells/{}/drain", GetCellName(home)));
+  ASSERT_TRUE(world_.RunUntil([&] { return ListHomes("call").empty(); }, 11min));
   EXPECT_THAT(list_keys(), IsEmpty());
 }
 
