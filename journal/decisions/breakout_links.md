@@ -25,9 +25,11 @@ An update stores no grant. It only lifts the main call's own withdrawal, because
 
 A join that waited for its link did not keep the breakout's coordinator alive, so the first join of an empty breakout could time out.
 
+A false match seemed to cost only a commit. For a PIN caller it also refused the breakout's used PINs, so a link now lists its PIN callers exactly.
+
 ## Cost
 
-A join with a breakout's own token needs the main call's controller, and gives the main call a state and a home. It writes there at most 64 times per breakout, and then once an hour. Calls without such tokens or grants pay nothing.
+A join with a breakout's own token needs the main call's controller, and gives the main call a state and a home. It writes there at most 64 times per breakout, and then once an hour, and once for each of up to 256 callers with a breakout's PIN ([AFTER-1](../bugs/privacy/after_1_removal_refuses_other_pins.md)). Calls without such tokens or grants pay nothing.
 No supervisor repeats these updates: after a 503, the request must be repeated.
 
 Tests: `BreakoutsTest.RemovalReachesATokenOfABreakout` and those after it, `MoveBetweenBreakoutsPrecedesTheRemovalOfItsModerator`, and `BreakoutCommandsTest`.

@@ -17,9 +17,9 @@ constexpr TimeDelta kAttemptTimeout = 1s;
 
 }  // namespace
 
-Task<Result<CommandResult>> LinkBreakout(const ControllerContext& context, CallId breakout_id,
-                                         std::string identity, std::optional<ParticipantId> moderator_id,
-                                         Timestamp deadline) {
+Task<Result<CommandResponse>> LinkBreakout(const ControllerContext& context, CallId breakout_id,
+                                           std::string identity, std::optional<ParticipantId> moderator_id,
+                                           bool has_breakout_pin, Timestamp deadline) {
   Scheduler& scheduler = context.scheduler;
   const CallId main_call_id(GetMainCallId(breakout_id));
   // A controller of release 0.3.0 takes it for an empty update.
@@ -27,7 +27,8 @@ Task<Result<CommandResult>> LinkBreakout(const ControllerContext& context, CallI
                             .identity = identity,
                             .ttl = kLinkTtl,
                             .moderator_id = moderator_id,
-                            .linked_breakout_id = breakout_id};
+                            .linked_breakout_id = breakout_id,
+                            .has_breakout_pin = has_breakout_pin};
   for (Backoff backoff(kRetryPolicy);;) {
     const NodeId node_id = FindCallController(context.membership, main_call_id).id;
     // It is idempotent, and an ID would cost a write.
@@ -36,7 +37,7 @@ Task<Result<CommandResult>> LinkBreakout(const ControllerContext& context, CallI
     context.messenger.Call(node_id, request, kAttemptTimeout + 2 * context.membership.GetRoundTrip(node_id),
                            responses.CreateCallback());
     const Result<CommandResponse> response = co_await responses.Receive();
-    if (response) co_return response->result;
+    if (response) co_return response;
     const Error& error = response.GetError();
     if (error.code == ErrorCode::kPermissionDenied || error.code == ErrorCode::kResourceExhausted)
       co_return error;

@@ -286,14 +286,23 @@ void CallCoordinator::HandleJoin(const JoinCallRequest& request, const Callback<
   // It has a token or a PIN of the breakout. A removal that follows the link reaches this call before its
   // 200.
   probed_join_ids_.insert(participant.id);
-  tasks_.AddTask(LinkBreakout(context_, call_id_, participant.identity, std::nullopt, deadline),
-                 [this, session, deadline, callback](const Result<CommandResult>& link) {
-                   const bool is_pending = !probed_join_ids_.extract(session.participant.id).empty();
-                   if (!link) return callback(link.GetError());
-                   if (link->eviction) return callback(JoinOutcome{.eviction = link->eviction});
-                   if (!is_pending) return callback(Error{ErrorCode::kUnavailable, "the join was cancelled"});
-                   ProbeAndCommitJoin(session, deadline, callback);
-                 });
+  const bool has_breakout_pin = !session.credentials.pin_hashes.empty();
+  const auto continue_join = [this, session, deadline, callback](const Result<CommandResult>& result) {
+    const bool is_pending = !probed_join_ids_.extract(session.participant.id).empty();
+    if (!result) return callback(result.GetError());
+    if (result->eviction) return callback(JoinOutcome{.eviction = result->eviction});
+    if (!is_pending) return callback(Error{ErrorCode::kUnavailable, "the join was cancelled"});
+    ProbeAndCommitJoin(session, deadline, callback);
+  };
+  tasks_.AddTask(
+      LinkBreakout(context_, call_id_, participant.identity, std::nullopt, has_breakout_pin, deadline),
+      [this, identity = participant.identity, deadline, continue_join](const Result<CommandResponse>& link) {
+        if (!link) return continue_join(link.GetError());
+        const std::optional<ChangeSettings> change = CreateInheritCommand(link->settings, identity);
+        if (!change || link->result.eviction) return continue_join(link->result);
+        store_.AddRequest(
+            {[change](const CallRecord&) { return CallCommand{*change}; }, deadline, continue_join});
+      });
 }
 
 void CallCoordinator::ProbeAndCommitJoin(const NewSession& session, Timestamp deadline,

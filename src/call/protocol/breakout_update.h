@@ -32,9 +32,11 @@ struct BreakoutUpdate {
   // It follows a BreakoutLink, and no move. `sequence` is then the version of the main call's settings.
   bool is_linked = false;
   bool is_removal = false;  // Only with `is_linked`.
+  // For `is_removal`: the identity has joined `breakout_id` with a PIN of that breakout, or may have.
+  bool may_have_breakout_pin = false;
 
   RONDE_SERIALIZE(identity, breakout_id, move_number, move_sequence, sequence, permissions, is_recall,
-                  is_readmission, end_sequence, is_last, is_linked, is_removal)
+                  is_readmission, end_sequence, is_last, is_linked, is_removal, may_have_breakout_pin)
 };
 
 }  // namespace ronde

@@ -43,9 +43,13 @@ struct Removal {
 struct BreakoutLink {
   uint64_t identity_filter = 0;  // A Bloom filter.
   WallTime expiry_time;
+  // The identities that have joined with a PIN of the breakout, each with the expiry time of its entry.
+  std::map<std::string, WallTime> pin_callers;
+  // Unless it is zero, `pin_callers` lacks a caller beyond its limit, whose entry would expire then.
+  WallTime overflow_expiry_time;
 
   bool operator==(const BreakoutLink&) const = default;
-  RONDE_SERIALIZE(identity_filter, expiry_time)
+  RONDE_SERIALIZE(identity_filter, expiry_time, pin_callers, overflow_expiry_time)
 };
 
 // What the server API has decided about one call. Only `ApplyCommand` changes it. The controller passes it on

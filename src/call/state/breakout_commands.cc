@@ -244,6 +244,7 @@ std::vector<BreakoutUpdate> ListNextUpdates(const CallId& call_id, const CallRec
       if (move == nullptr || !IsBreakoutOf(move->destination, GetMainCallId(call_id))) continue;
       update.breakout_id = move->destination;
       update.move_number = move->number;
+      update.may_have_breakout_pin = false;
       updates.push_back(std::move(update));
     }
     return updates;

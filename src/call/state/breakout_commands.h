@@ -14,6 +14,11 @@ std::vector<BreakoutUpdate> ListNextUpdates(const CallId& call_id, const CallRec
 // Returns those of them that follow a link.
 std::vector<BreakoutUpdate> ListLinkUpdates(const CallSettings& settings, const ChangeSettings& command);
 
+// Returns what a breakout must commit before `identity` joins with that breakout's own credentials, or
+// nothing if the main call has not restricted that identity.
+std::optional<ChangeSettings> CreateInheritCommand(const CallSettings& main_settings,
+                                                   const std::string& identity);
+
 // Returns the part of `change` that withdraws something.
 PermissionChange SelectRestrictions(const PermissionChange& change);
 

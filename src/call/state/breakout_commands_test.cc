@@ -182,6 +182,34 @@ TEST_F(BreakoutCommandsTest, DelayedRemovalThroughALinkDoesNotUndoItsReadmission
   EXPECT_FALSE(calls_[kBreakout].settings.removals.contains("eve"));
 }
 
+TEST_F(BreakoutCommandsTest, RemovalOfACallerBeyondTheLimitOfALinkRefusesTheUsedPinsOfTheBreakout) {
+  const auto join_with_pin = [&](uint64_t id) {
+    JoinCall join = CreateJoin(id, FormatPinIdentity(ParticipantId{id}));
+    join.credentials.pin_hashes = {100};
+    join.credentials.pin_expiry_time = now_ + 168h;
+    EXPECT_TRUE(ApplyChange(kMain, {.action = kUpdateCall,
+                                    .identity = join.participant.identity,
+                                    .linked_breakout_id = kBreakout,
+                                    .has_breakout_pin = true}));
+    return ExecuteCommand(kBreakout, {join})->eviction;
+  };
+  const auto get_link = [&] { return calls_[kMain].settings.breakout_links.at(kBreakout); };
+  for (uint64_t id = 1; id <= 300; ++id) ASSERT_FALSE(join_with_pin(id));
+  EXPECT_EQ(get_link().pin_callers.size(), 256);
+  ASSERT_TRUE(ExecuteCommand(kBreakout, {LeaveCall{ParticipantId{300}, now_}}));
+  const ChangeSettings removal{.action = kRemove, .identity = FormatPinIdentity(ParticipantId{300})};
+  ASSERT_TRUE(ApplyChange(kMain, removal));
+  DeliverUpdates(ListNextUpdates(kMain, calls_[kMain], removal));
+  EXPECT_EQ(join_with_pin(301), DepartureReason::kRemoved);
+
+  // Later callers renew the link, and replace the expired entries.
+  now_ += 20h;
+  join_with_pin(302);
+  now_ += 20h;
+  join_with_pin(303);
+  EXPECT_EQ(get_link().pin_callers.size(), 1);
+}
+
 TEST_F(BreakoutCommandsTest, OnlyAPromptReloadKeepsTheOriginOfTheSessionThatHasLeft) {
   const WallTime first_time = now_;
   const auto reload = [&](bool is_prompt) {

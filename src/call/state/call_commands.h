@@ -135,6 +135,10 @@ struct ChangeSettings {
   // For kMove in a breakout: the main call had confirmed `moderator_identity` as its moderator at this
   // `CommandResult::link_sequence`.
   uint64_t link_sequence = 0;
+  bool has_breakout_pin = false;  // `identity` joins `linked_breakout_id` with a PIN of that breakout.
+  // For kUpdateBreakout: the updates have the main call's earlier restrictions of an identity that is
+  // joining.
+  bool precedes_join = false;
 
   // Whether it can end the call's meeting.
   bool IsEnd() const {
@@ -150,7 +154,7 @@ struct ChangeSettings {
   RONDE_SERIALIZE(action, identity, ttl, kind, is_muted, layout, moderator_id, entry_policy, access,
                   destinations, pinned_identities, keeps_layout, destination_sequences, return_numbers,
                   breakout_updates, is_relayed, moderator_identity, relay_source_id, was_in_breakout,
-                  linked_breakout_id, link_sequence)
+                  linked_breakout_id, link_sequence, has_breakout_pin, precedes_join)
 };
 
 // Clears the settings if they have expired.

@@ -14,7 +14,8 @@
 namespace ronde {
 namespace {
 
-// A removal outlasts the settings in steps of the shortest `ttl`, so that it prolongs no later change.
+// A removal or a link outlasts the settings in steps of the shortest `ttl`, so that it prolongs no later
+// change.
 constexpr TimeDelta kRemovalExtension = kMinSettingsTtl;
 
 // Readmissions share the capacity of the removals, and the oldest is dropped first.
@@ -48,7 +49,7 @@ void SetLayout(Transition& transition, const ChangeSettings& command, CallSettin
   event.pinned_identities = settings.pinned_identities;
 }
 
-Removal CreateRemoval(Transition& transition, const std::string& identity) {
+Removal CreateRemoval(Transition& transition, const std::string& identity, bool may_have_own_pin) {
   const uint64_t sequence = transition.TakeSequence();
   if (const SessionRecord* session = transition.record.FindSession(identity))
     return {sequence, session->credentials};
@@ -58,7 +59,8 @@ Removal CreateRemoval(Transition& transition, const std::string& identity) {
     return {sequence, *move->second.credentials};
   const JoinCredentials& all = transition.head.credentials;
   if (!ParsePinIdentity(identity)) return {sequence, {all.expiry_time}};
-  return {sequence, {.pin_expiry_time = all.pin_expiry_time}, static_cast<uint32_t>(all.pin_hashes.size())};
+  const size_t used_pin_count = may_have_own_pin ? all.pin_hashes.size() : 0;
+  return {sequence, {.pin_expiry_time = all.pin_expiry_time}, static_cast<uint32_t>(used_pin_count)};
 }
 
 }  // namespace
@@ -68,8 +70,9 @@ void StoreSettings(Transition& transition, CallSettings settings) {
   transition.changes.settings = std::move(settings);
 }
 
-void RemoveIdentity(Transition& transition, const std::string& identity, CallSettings& settings) {
-  settings.removals.try_emplace(identity, CreateRemoval(transition, identity));
+void RemoveIdentity(Transition& transition, const std::string& identity, bool may_have_own_pin,
+                    CallSettings& settings) {
+  settings.removals.try_emplace(identity, CreateRemoval(transition, identity, may_have_own_pin));
   const SessionRecord* session = transition.record.FindSession(identity);
   if (session != nullptr && !transition.changes.sessions.contains(session->id))
     CloseSession(transition, *session, DepartureReason::kRemoved, transition.now);
@@ -121,6 +124,7 @@ Status Apply(Transition& transition, const ChangeSettings& command) {
   if (Status status = command.moderator_id ? CheckModerator(transition.record, *command.moderator_id) : kOk;
       !status)
     return status;
+  if (command.precedes_join) return InheritRestrictions(transition, command);
   const bool is_link = !command.linked_breakout_id.empty();
   if (is_link && command.action == SettingsAction::kUpdateCall) return ApplyLink(transition, command);
   if (Status status =
@@ -172,7 +176,7 @@ Status Apply(Transition& transition, const ChangeSettings& command) {
       SetLayout(transition, command, settings);
       break;
     case SettingsAction::kRemove:
-      RemoveIdentity(transition, command.identity, settings);
+      RemoveIdentity(transition, command.identity, !HasBreakoutPin(settings, command.identity), settings);
       break;
     case SettingsAction::kReadmit:
       if (settings.removals.erase(command.identity) > 0)
@@ -216,6 +220,11 @@ Status Apply(Transition& transition, const ExpireSettings& /*command*/) {
     settings.entry_policy = previous.entry_policy;
     settings.admission_sequence = previous.admission_sequence;
     settings.overrides = previous.overrides;
+    settings.expiry_time = transition.now + kRemovalExtension;
+  }
+  for (const auto& [breakout_id, link] : previous.breakout_links) {
+    if (link.expiry_time <= transition.now) continue;
+    settings.breakout_links.emplace(breakout_id, link);
     settings.expiry_time = transition.now + kRemovalExtension;
   }
   for (const auto& [identity, removal] : transition.record.settings.removals) {

@@ -93,7 +93,9 @@ Status Apply(Transition& transition, const ChangeSettings& command);
 Status Apply(Transition& transition, const ExpireSettings& command);
 
 void EndCall(Transition& transition, CallSettings& settings);
-void RemoveIdentity(Transition& transition, const std::string& identity, CallSettings& settings);
+// With `may_have_own_pin`, a PIN caller who has hung up can have used any PIN of this call.
+void RemoveIdentity(Transition& transition, const std::string& identity, bool may_have_own_pin,
+                    CallSettings& settings);
 void StoreSettings(Transition& transition, CallSettings settings);
 
 // breakout_commands.cc. These change `settings`, a copy of the record's.
@@ -112,7 +114,11 @@ void ConfirmMoves(Transition& transition, const ChangeSettings& command, CallSet
 Status ApplyLink(Transition& transition, const ChangeSettings& command);
 Status AddLink(Transition& transition, const std::string& identity, const ChangeSettings& command,
                CallSettings& settings);
+// Whether the main call with `settings` knows that `identity` has joined with a PIN of a breakout.
+bool HasBreakoutPin(const CallSettings& settings, const std::string& identity);
 void ApplyLinkUpdate(Transition& transition, const BreakoutUpdate& update, CallSettings& settings);
+// For a kUpdateBreakout with `precedes_join`.
+Status InheritRestrictions(Transition& transition, const ChangeSettings& command);
 // For a kMove with a `link_sequence`.
 Status CheckLinkedModerator(const CallSettings& settings, const ChangeSettings& command);
 

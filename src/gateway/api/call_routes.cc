@@ -297,11 +297,11 @@ Task<Result<CommandResponse>> CallRoutes::CommitChange(SettingsRequest request, 
   if (request.main_moderator_id) {
     const Timestamp deadline = context_.scheduler.GetNow() + kLinkTimeout;
     const std::string identity;
-    const Result<CommandResult> link =
-        co_await LinkBreakout(context_, request.call_id, identity, request.main_moderator_id, deadline);
+    const Result<CommandResponse> link = co_await LinkBreakout(
+        context_, request.call_id, identity, request.main_moderator_id, /*has_breakout_pin=*/false, deadline);
     if (!link) co_return link.GetError();
-    request.change.moderator_identity = link->moderator_identity;
-    request.change.link_sequence = link->link_sequence;
+    request.change.moderator_identity = link->result.moderator_identity;
+    request.change.link_sequence = link->result.link_sequence;
   }
   const Task<Result<std::map<std::string, uint64_t>>> inspection =
       breakout_updater_.InspectDestinations(request.call_id, request.change);

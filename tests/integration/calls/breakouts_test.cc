@@ -418,6 +418,44 @@ TEST_F(BreakoutsTest, WithdrawalReachesATokenOfABreakoutUntilItIsLifted) {
   EXPECT_FALSE(IsModerator(gus));
 }
 
+TEST_F(BreakoutsTest, WithdrawalReachesABreakoutThatIsJoinedLater) {
+  Patch(kMain, "eve", R"({"is_moderator": false, "can_subscribe": false})");
+  const ScriptedParticipant& eve = JoinAs(Role::kModerator, "eve", 1, kFirst);
+  ASSERT_TRUE(eve.IsInCall());
+  EXPECT_FALSE(IsModerator(eve));
+  Patch(kMain, "eve", R"({"is_moderator": true})");
+  world_.RunFor(50ms);
+  EXPECT_TRUE(IsModerator(eve));
+}
+
+TEST_F(BreakoutsTest, GrantInABreakoutOutlastsAnEarlierWithdrawal) {
+  Patch(kMain, "eve", R"({"is_moderator": false})");
+  Patch(kFirst, "eve", R"({"is_moderator": true})");
+  EXPECT_TRUE(IsModerator(JoinAs(Role::kGuest, "eve", 1, kFirst)));
+  EXPECT_FALSE(IsModerator(JoinAs(Role::kModerator, "eve", 2, kSecond)));
+}
+
+TEST_F(BreakoutsTest, LinkOutlastsTheEndOfTheMainCallAndDoesNotProlongIt) {
+  Post(kMain, "/end", R"({"ttl_s": 10800})");
+  const json::value expiry_time = RequestJson("GET", "/v1/calls/call").at("expires_at_us");
+  JoinAs(Role::kGuest, "eve", 1, kFirst).SendMessage(R"({"type": "leave"})");
+  EXPECT_EQ(RequestJson("GET", "/v1/calls/call").at("expires_at_us"), expiry_time);
+  // Each step is followed by a sweep of the heads.
+  for (int step = 0; step < 2; ++step) {
+    for (int index = 0; index < kNodeCount; ++index) {
+      cluster_.GetControlHost(index).StepWallClock(4h);
+      cluster_.GetNodeHost(index).StepWallClock(4h);
+    }
+    client_host_.StepWallClock(4h);
+    world_.RunFor(11min);
+  }
+  const std::string key = GetCallKey(kCallSettingsPrefix, kMain);
+  const CallSettings settings =
+      *CallSettingsFormat::Decode(world_.GetMetadataService().ReadRange({key}).at(0).value, key);
+  EXPECT_FALSE(settings.end_time);
+  EXPECT_TRUE(settings.breakout_links.contains(kFirst));
+}
+
 TEST_F(BreakoutsTest, WithdrawalEndsAGrantFromBeforeTheFirstVisit) {
   const ScriptedParticipant& eve = Join("eve", 1);
   Patch(kFirst, "eve", R"({"is_moderator": true})");
