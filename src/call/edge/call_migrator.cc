@@ -106,11 +106,17 @@ void CallMigrator::MoveCalls() {
 
   const std::map<CallId, LocalCall> calls = ListLocalCalls();
   if (is_relieving_) RelieveNode(calls);
+  // The rest of its call may be on the node that it has left, which may be slow still or again.
+  const auto was_relocated = [this](uint64_t connection_id) {
+    const Admission* admission = connections_.at(connection_id).FindAdmission();
+    return admission != nullptr && admission->relocation_time.has_value();
+  };
   int consolidated_count = 0;
   for (const auto& [call_id, call] : calls) {
     // A handover loses a few packets of the client's speech and a frame of its screen, so consolidation waits
     // for their end.
-    if (!call.has_resumed_client || call.has_speaker || call.has_screen || !is_split(*calls_.find(call_id)) ||
+    if (!call.has_resumed_client || std::ranges::any_of(call.connection_ids, was_relocated) ||
+        call.has_speaker || call.has_screen || !is_split(*calls_.find(call_id)) ||
         (!call.is_settled && HasSlowSender(calls_.at(call_id))) || !StartAttempt(call_id))
       continue;
     ConsolidateCall(call_id, call);

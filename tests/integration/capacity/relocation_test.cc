@@ -24,15 +24,18 @@ class RelocationTest : public testing::Test {
 
   // `calls` lacks its closing brace. The faults of `events` start at 14 s.
   void Simulate(std::string_view calls, std::string_view events, int duration_s = 24) {
-    const Result<Workload> workload = ParseWorkload(fmt::format(R"(
+    SimulateWorkload(fmt::format(R"(
 duration_s = {}
 warmup_s = 13
 cluster = {{ nodes = 6, node_cores = 1, encoder_slots = 24, burn_ns_per_pixel = 1 }}
 calls = [{}, start_s = [0, 8], join_spread_s = 1 }}]
 events = [{{ at_s = 0, action = "slow_node", count = 6, factor = 4 }}, {}]
 )",
-                                                                duration_s, calls, events),
-                                                    "test.toml");
+                                 duration_s, calls, events));
+  }
+
+  void SimulateWorkload(const std::string& text) {
+    const Result<Workload> workload = ParseWorkload(text, "test.toml");
     ASSERT_TRUE(workload) << workload.GetError().message;
     history_.emplace(*RunSimulation(*CreateRunPlan(*workload)));
     report_ = CreateRunReport(*history_);
@@ -107,6 +110,19 @@ TEST_F(RelocationTest, NoCallReturnsToANodeThatRecovers) {
   ExpectAllServed();
   EXPECT_EQ(CountArrivalsOnSlowNodes(), 0);
   EXPECT_EQ(CountMostMoves(/*start_time=*/19s), 0);
+}
+
+TEST_F(RelocationTest, NoBrowserReturnsToTheRestOfItsCall) {
+  SimulateWorkload(R"(
+duration_s = 34
+warmup_s = 7
+cluster = { nodes = 3, node_cores = 1, encoder_slots = 16, burn_ns_per_pixel = 0.05 }
+calls = [{ count = 12, members = { browser = 1, room = 3 }, speaker_change_s = 3, start_s = [0, 3], join_spread_s = 1 },
+         { count = 6, members = { browser = 6 }, senders = { browser = 3 }, start_s = [1, 4], join_spread_s = 1 }]
+events = [{ at_s = 8, for_s = 3, action = "slow_node", target = "most_participants", factor = 12 }]
+)");
+  ASSERT_GT(CountMostMoves(), 0);
+  EXPECT_EQ(CountArrivalsOnSlowNodes(), 0);
 }
 
 TEST_F(RelocationTest, LargeCallMovesInParts) {
