@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <functional>
 #include <vector>
 
@@ -8,7 +9,8 @@
 namespace ronde {
 
 // Tasks ordered by deadline, then by insertion. Cancellation is O(1), and no operation allocates in the
-// steady state.
+// steady state. Tasks of the next two seconds wait unsorted in a timing wheel, so that the heap of the next
+// milliseconds stays in the cache.
 class TaskQueue {
  public:
   TaskId AddTask(Timestamp deadline, std::function<void()> task);
@@ -31,13 +33,24 @@ class TaskQueue {
     auto operator<=>(const HeapEntry&) const = default;
   };
 
+  using Entries = std::vector<HeapEntry>;
+  static constexpr int64_t kBucketCount = 512;
+
   bool IsPending(TaskId task_id) const;
   std::function<void()> ReleaseSlot(TaskId task_id);
-  void PopHeapEntry();
+  // Returns the heap that has the next task at its front, or an empty one.
+  Entries& FindNextHeap();
+  void LoadNextBucket();
+  void RemoveCancelledEntries();
 
   std::vector<Slot> slots_;
   std::vector<uint32_t> free_slot_indices_;
-  std::vector<HeapEntry> heap_;  // Also holds entries of cancelled tasks.
+  // All three also hold entries of cancelled tasks.
+  Entries near_heap_;                          // Of the ticks before `next_tick_`.
+  std::array<Entries, kBucketCount> buckets_;  // Of the ticks from `next_tick_` on, modulo their count.
+  Entries far_heap_;                           // Those that were beyond the buckets when they were added.
+  size_t bucket_entry_count_ = 0;
+  int64_t next_tick_ = 0;
   uint64_t next_sequence_ = 0;
 };
 
