@@ -67,6 +67,11 @@ TEST(HmacTest, MatchesPublishedVectors) {
             "5bdcc146bf60754e6a042426089575c75a003f089d2739839dec58b964ec3843");
 }
 
+TEST(HmacTest, DoesNotReusePreviousKeyForEmptyKey) {
+  ComputeHmacSha1(AsBytes("Jefe"), AsBytes("data"));
+  EXPECT_EQ(FormatHex(ComputeHmacSha1({}, {})), "fbdb1d1b18aa6c08324b7d64b71fb76370690e1d");
+}
+
 TEST(HmacTest, ComparesContentAndSize) {
   EXPECT_TRUE(AreEqualInConstantTime(AsBytes("abc"), AsBytes("abc")));
   EXPECT_FALSE(AreEqualInConstantTime(AsBytes("abc"), AsBytes("abd")));
