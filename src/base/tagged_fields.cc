@@ -3,6 +3,7 @@
 #include <google/protobuf/io/coded_stream.h>
 #include <google/protobuf/wire_format_lite.h>
 
+#include <algorithm>
 #include <array>
 
 namespace ronde {
@@ -15,29 +16,39 @@ using google::protobuf::io::CodedOutputStream;
 // A tag of up to 5 bytes, and a varint of up to 10.
 using FieldBuffer = std::array<uint8_t, 15>;
 
+// Of the fields that follow a payload, so that they do not copy it to a buffer of twice the size.
+constexpr size_t kTrailingFieldsSize = 64;
+
+// For a few bytes, this is faster than `insert`, which calls memmove.
+void AppendField(Bytes& output, const FieldBuffer& buffer, const uint8_t* end) {
+  for (const uint8_t byte : std::span(buffer.data(), end)) output.push_back(byte);
+}
+
 void AppendLengthHeader(Bytes& output, uint32_t number, size_t length) {
   FieldBuffer buffer;
   uint8_t* const tag_end = WireFormatLite::WriteTagToArray(
       static_cast<int>(number), WireFormatLite::WIRETYPE_LENGTH_DELIMITED, buffer.data());
-  output.insert(output.end(), buffer.data(), CodedOutputStream::WriteVarint64ToArray(length, tag_end));
+  AppendField(output, buffer, CodedOutputStream::WriteVarint64ToArray(length, tag_end));
 }
 
 }  // namespace
 
 void AppendVarintField(Bytes& output, uint32_t number, uint64_t value) {
   FieldBuffer buffer;
-  output.insert(output.end(), buffer.data(),
-                WireFormatLite::WriteUInt64ToArray(static_cast<int>(number), value, buffer.data()));
+  AppendField(output, buffer,
+              WireFormatLite::WriteUInt64ToArray(static_cast<int>(number), value, buffer.data()));
 }
 
 void AppendFixed64Field(Bytes& output, uint32_t number, uint64_t value) {
   FieldBuffer buffer;
-  output.insert(output.end(), buffer.data(),
-                WireFormatLite::WriteFixed64ToArray(static_cast<int>(number), value, buffer.data()));
+  AppendField(output, buffer,
+              WireFormatLite::WriteFixed64ToArray(static_cast<int>(number), value, buffer.data()));
 }
 
 void AppendBytesField(Bytes& output, uint32_t number, ByteView value) {
   AppendLengthHeader(output, number, value.size());
+  if (value.size() > std::max(output.capacity(), kTrailingFieldsSize))
+    output.reserve(output.size() + value.size() + kTrailingFieldsSize);
   AppendBytes(output, value);
 }
 

@@ -117,7 +117,8 @@ std::optional<RtpPacketView> ParseRtpPacket(ByteView packet, const HeaderExtensi
 }
 
 void AppendRtpHeader(Bytes& output, const RtpHeader& header, const HeaderExtensionIds& ids) {
-  std::array<uint8_t, kMaxWrittenHeaderSize> buffer{};
+  // Zeroing it compiles to `rep stos`, which takes longer than the rest of this function.
+  std::array<uint8_t, kMaxWrittenHeaderSize> buffer;
   buffer[0] = kVersionBits | (header.has_padding ? kRtpPaddingBit : 0) | (header.csrc ? 1 : 0);
   buffer[1] = header.payload_type | (header.has_marker ? kMarkerBit : 0);
   StoreBigEndian(&buffer[2], header.sequence_number);
@@ -129,7 +130,9 @@ void AppendRtpHeader(Bytes& output, const RtpHeader& header, const HeaderExtensi
     size += 4;
   }
   uint8_t* const elements = &buffer[size + 4];
-  const size_t word_count = (WriteExtensions(elements, header, ids) - elements + 3) / 4;
+  uint8_t* const elements_end = WriteExtensions(elements, header, ids);
+  std::fill_n(elements_end, 3, 0);
+  const size_t word_count = (elements_end - elements + 3) / 4;
   if (word_count > 0 || header.extension_padding_size > 0) {
     buffer[0] |= kExtensionBit;
     StoreBigEndian(&buffer[size], kOneByteProfile);

@@ -20,7 +20,8 @@ void SentPacketLog::RecordPacket(Timestamp send_time, uint32_t ip_size, uint32_t
 }
 
 std::span<const PacketResult> SentPacketLog::ApplyFeedback(const TransportFeedback& feedback) {
-  results_.clear();
+  thread_local std::vector<PacketResult> results;
+  results.clear();
   reference_time_ = UnwrapNear<24>(feedback.reference_time, reference_time_);
   TimeDelta arrival_time = reference_time_ * TransportFeedback::kReferenceTimeUnit;
   int64_t index =
@@ -30,19 +31,19 @@ std::span<const PacketResult> SentPacketLog::ApplyFeedback(const TransportFeedba
     if (delta) arrival_time += *delta * TransportFeedback::kDeltaUnit;
     if (index >= 0) {
       const SentPacket& packet = packets_[index];
-      const bool follows_unreported_packets = results_.empty() && index > 0;
+      const bool follows_unreported_packets = results.empty() && index > 0;
       if (!delta || follows_unreported_packets) loss_expiry_time_ = packet.send_time + kHistoryDuration;
       if (packet.send_time > loss_expiry_time_) delivered_time_ = packet.send_time;
-      results_.push_back({first_sequence_number_ + index, packet.send_time, packet.ip_size,
-                          delta ? std::optional(arrival_time) : std::nullopt, packet.probe_id});
+      results.push_back({first_sequence_number_ + index, packet.send_time, packet.ip_size,
+                         delta ? std::optional(arrival_time) : std::nullopt, packet.probe_id});
     }
     ++index;
   }
-  if (!results_.empty()) {
+  if (!results.empty()) {
     packets_.erase_begin(index);
     first_sequence_number_ += index;
   }
-  return results_;
+  return results;
 }
 
 }  // namespace ronde

@@ -31,7 +31,7 @@ class SentPacketLog {
     if (later_packet_count < packets_.size()) packets_.rbegin()[later_packet_count].ip_size += size;
   }
 
-  // Returns the packets that `feedback` reports for the first time. Valid until the next call.
+  // Returns the packets that `feedback` reports for the first time. Valid until the thread's next call.
   std::span<const PacketResult> ApplyFeedback(const TransportFeedback& feedback);
   // Each packet that was sent before this time has arrived, or is older than `kHistoryDuration`.
   Timestamp GetDeliveredTime() const { return delivered_time_; }
@@ -48,7 +48,6 @@ class SentPacketLog {
   int64_t reference_time_ = 0;
   Timestamp delivered_time_;
   Timestamp loss_expiry_time_;
-  std::vector<PacketResult> results_;
 };
 
 }  // namespace ronde

@@ -29,7 +29,7 @@ void SrtpSender::SendRtpPackets(const SocketAddress& destination, std::span<cons
       segment_size = size;
       message_size = 0;
     }
-    segments[segment_count++] = {&packet, *id};
+    segments[segment_count++] = {&packet, id->ssrc, id->index};
     message_size += size;
   }
   QueueSegments(destination, std::span(segments).first(segment_count), message_size);
@@ -80,9 +80,9 @@ void SrtpSender::QueueSegments(const SocketAddress& destination, std::span<const
   const size_t tag_size = cipher_->GetTagSize();
   MutableByteView output =
       socket_.QueueMessage(destination, message_size, segments.front().packet->GetSize() + tag_size);
-  for (const auto& [packet, id] : segments) {
+  for (const auto& [packet, ssrc, index] : segments) {
     const size_t size = packet->GetSize() + tag_size;
-    cipher_->EncryptRtp(id, *packet, output.first(size));
+    cipher_->EncryptRtp({ssrc, index}, *packet, output.first(size));
     output = output.subspan(size);
   }
 }

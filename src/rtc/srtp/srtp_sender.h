@@ -24,7 +24,7 @@ class SrtpSender {
   // Two consecutive stages of prefetching; see `PeerConnection::PrefetchTrack`.
   void PrefetchStreams() const {
     PrefetchObject(*cipher_);
-    __builtin_prefetch(streams_.data());
+    PrefetchBytes(std::as_bytes(std::span(streams_)));
     __builtin_prefetch(streams_.data() + streams_.size());
   }
   void PrefetchKey() const { cipher_->PrefetchRtpKey(); }
@@ -48,8 +48,10 @@ class SrtpSender {
     uint64_t last_index = 0;
   };
   struct Segment {
+    // Without initializers, so that an array of them is not zeroed for each frame.
     const OutgoingPacket* packet;
-    SrtpPacketId id;
+    uint32_t ssrc;
+    uint64_t index;
   };
 
   std::optional<SrtpPacketId> ReservePacketId(const OutgoingPacket& packet);

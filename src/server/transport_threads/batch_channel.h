@@ -3,6 +3,7 @@
 #include <atomic>
 #include <functional>
 #include <memory>
+#include <mutex>
 #include <variant>
 #include <vector>
 
@@ -22,7 +23,7 @@ class BatchChannel {
 
   template <typename Task>
   void PostTask(Task&& task) {
-    if (batch_.empty()) batch_.reserve(kMaxBatchSize);
+    if (batch_.capacity() == 0) TakeSpareBatch();
     batch_.emplace_back(std::forward<Task>(task));
     if (batch_.size() == kMaxBatchSize) return Flush();
     if (std::exchange(is_flush_scheduled_, true)) return;
@@ -36,16 +37,19 @@ class BatchChannel {
 
   void Flush() {
     if (batch_.empty()) return;
-    backlog_size_->fetch_add(batch_.size(), std::memory_order_relaxed);
-    destination_.PostTask([backlog_size = backlog_size_, batch = std::exchange(batch_, {})]() mutable {
+    shared_->backlog_size.fetch_add(batch_.size(), std::memory_order_relaxed);
+    destination_.PostTask([shared = shared_, batch = std::exchange(batch_, {})]() mutable {
       for (auto& task : batch) std::visit([](auto& callable) { callable(); }, task);
-      backlog_size->fetch_sub(batch.size(), std::memory_order_relaxed);
+      shared->backlog_size.fetch_sub(batch.size(), std::memory_order_relaxed);
+      batch.clear();
+      const std::lock_guard lock(shared->mutex);
+      shared->spare_batch.swap(batch);
     });
     if (on_posted_) on_posted_();
   }
 
   // True if the destination is so far behind that media should be dropped instead of posted.
-  bool IsCongested() const { return backlog_size_->load(std::memory_order_relaxed) > kMaxBacklogSize; }
+  bool IsCongested() const { return shared_->backlog_size.load(std::memory_order_relaxed) > kMaxBacklogSize; }
 
  private:
   // A full batch leaves early, so that the destination starts on a large fan-out while it is produced.
@@ -53,12 +57,25 @@ class BatchChannel {
   // About half a second of work.
   static constexpr size_t kMaxBacklogSize = 50'000;
 
+  using Batch = std::vector<std::variant<FastTask, std::function<void()>>>;
+  struct SharedState {
+    std::atomic<size_t> backlog_size;
+    std::mutex mutex;
+    Batch spare_batch;  // Empty, and guarded by `mutex`. Unlike a new buffer, it is still in the cache.
+  };
+
+  void TakeSpareBatch() {
+    const std::lock_guard lock(shared_->mutex);
+    batch_.swap(shared_->spare_batch);
+    batch_.reserve(kMaxBatchSize);
+  }
+
   EventLoop& source_;
   EventLoop& destination_;
   const std::function<void()> on_posted_;
-  std::vector<std::variant<FastTask, std::function<void()>>> batch_;
+  Batch batch_;
   bool is_flush_scheduled_ = false;
-  const std::shared_ptr<std::atomic<size_t>> backlog_size_ = std::make_shared<std::atomic<size_t>>();
+  const std::shared_ptr<SharedState> shared_ = std::make_shared<SharedState>();
 };
 
 }  // namespace ronde
