@@ -149,7 +149,8 @@ Result<int> RunNode(const std::filesystem::path& config_path) {
     transport = std::move(server);
   }
   auto peer_socket =
-      CreateUdpSocket(loop, counters, config->node.peer_address, {.enable_gro = true, .probes_link = true});
+      CreateUdpSocket(loop, counters, config->node.peer_address,
+                      {.enable_gro = true, .probes_link = true, .leaves_epoll_while_busy = true});
   if (!peer_socket) return peer_socket.GetError();
   const auto sip = SipListeners::Bind(loop, counters, *config, std::move(rtp_loops));
   if (!sip) return sip.GetError();

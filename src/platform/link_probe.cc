@@ -60,6 +60,7 @@ void LinkProbe::RecordSample() {
   const auto send_time = std::chrono::floor<TimeDelta>(std::chrono::system_clock::now());
   samples_[next_id_ % samples_.size()] = {next_id_, send_time, total_sent_bytes};
   ++next_id_;
+  has_pending_sample_ = true;
 }
 
 void LinkProbe::ReadDepartures(Timestamp now) {
@@ -82,6 +83,7 @@ void LinkProbe::ReadDepartures(Timestamp now) {
 }
 
 void LinkProbe::HandleDeparture(uint32_t id, WallTime departure_time, Timestamp now) {
+  if (static_cast<int32_t>(id + 1 - next_id_) >= 0) has_pending_sample_ = false;
   // The kernel has also numbered a message that it then failed to send.
   if (static_cast<int32_t>(id - next_id_) >= 0) {
     next_id_ = id + 1;

@@ -27,6 +27,7 @@ class LinkProbe {
   // Call `RecordSample` if this returns true and the message was sent.
   bool AttachSampleRequest(msghdr& header, Timestamp now);
   void RecordSample();
+  bool HasPendingSample() const { return has_pending_sample_; }
   // Empties the socket's error queue, which makes the socket ready until then.
   void ReadDepartures(Timestamp now);
 
@@ -44,6 +45,7 @@ class LinkProbe {
   const bool is_supported_;
   Timestamp next_sample_time_;
   uint32_t next_id_ = 0;
+  bool has_pending_sample_ = false;    // The departure of the last sample has not been read.
   std::array<Sample, 256> samples_{};  // Indexed by ID, modulo the size.
   std::optional<Sample> last_departure_;
   Timestamp backlog_time_ = Timestamp::min();

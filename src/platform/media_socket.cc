@@ -23,9 +23,13 @@ Result<std::unique_ptr<MediaSocket>> MediaSocket::Bind(EventLoop& loop, Counters
   std::unique_ptr<MediaSocket> socket(new MediaSocket(loop, counters));
   socket->local_address_ = addresses.local_addresses.front();
   for (const SocketAddress& address : addresses.local_addresses) {
-    auto udp_socket = CreateUdpSocket(
-        loop, counters, address,
-        {.enable_gro = true, .shares_port = shares_port, .probes_link = true, .drops_stale_datagrams = true});
+    auto udp_socket = CreateUdpSocket(loop, counters, address,
+                                      {.enable_gro = true,
+                                       .shares_port = shares_port,
+                                       .probes_link = true,
+                                       .leaves_epoll_while_busy = true,
+                                       .avoids_fragmentation = true,
+                                       .drops_stale_datagrams = true});
     if (!udp_socket) return udp_socket.GetError();
     RONDE_CHECK(socket->GetUdpSocket(address) == nullptr);
     socket->GetUdpSocket(address) = *std::move(udp_socket);

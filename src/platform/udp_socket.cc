@@ -1,6 +1,7 @@
 #include "platform/udp_socket.h"
 
 #include <netinet/udp.h>
+#include <sys/eventfd.h>
 #include <sys/socket.h>
 
 #include <algorithm>
@@ -23,6 +24,10 @@ constexpr size_t kMaxDatagramSize = 2048;
 constexpr size_t kMaxGroMessageSize = 65536;
 // Queued bytes that force a send. A larger buffer would leave the L2 cache before the kernel copies it.
 constexpr size_t kMaxSendBufferSize = 256 << 10;
+// A socket with this many nonempty reads per window leaves the epoll set, and is read in every iteration of
+// its loop. It returns below half as many.
+constexpr int kMinBusyReadCount = 70;
+constexpr TimeDelta kBusyWindow = 100ms;
 
 template <size_t kSize>
 struct alignas(cmsghdr) ControlBuffer {
@@ -85,9 +90,12 @@ class UdpSocket final : public DatagramSocket {
         enable_gro_(options.enable_gro),
         drops_stale_datagrams_(options.drops_stale_datagrams),
         drops_stale_output_(options.drops_stale_output),
+        leaves_epoll_while_busy_(options.leaves_epoll_while_busy && !options.is_polled),
         is_gso_enabled_(!MayLackChecksumOffload(FromNativeAddress(local_address))),
         watch_(loop.WatchReadable(socket_.GetValue(), [this] { ReceiveMessages(); }, options.is_polled)) {
     if (options.probes_link) link_probe_ = std::make_unique<LinkProbe>(socket_);
+    forbids_fragmentation_ =
+        options.avoids_fragmentation && SetSocketOption(socket_, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO);
   }
 
   ~UdpSocket() override {
@@ -195,9 +203,12 @@ class UdpSocket final : public DatagramSocket {
 
   void HandleSendError(const QueuedMessage& message) {
     // The kernel refuses GSO on a device without checksum offload, and above the path MTU (udp(7)).
-    if (message.size <= message.segment_size || (errno != EIO && errno != EINVAL && errno != EMSGSIZE)) {
-      return counters_.Increment("udp_send_errors");
-    }
+    const bool may_exceed_mtu = errno == EINVAL || errno == EMSGSIZE;
+    const bool is_gso_refused = message.size > message.segment_size && (may_exceed_mtu || errno == EIO);
+    const bool needs_fragmentation = may_exceed_mtu && forbids_fragmentation_;
+    if (!is_gso_refused && !needs_fragmentation) return counters_.Increment("udp_send_errors");
+    if (needs_fragmentation)
+      forbids_fragmentation_ = !SetSocketOption(socket_, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_WANT);
     for (size_t offset = 0; offset < message.size && !IsOutputStale(); offset += message.segment_size) {
       if (sendto(socket_.GetValue(), &send_buffer_[message.offset + offset],
                  std::min(message.segment_size, message.size - offset), 0, &message.destination.generic,
@@ -209,26 +220,43 @@ class UdpSocket final : public DatagramSocket {
 
   void ReceiveMessages() {
     const std::shared_ptr<bool> is_alive = is_alive_;
+    std::shared_ptr<Receiver> receiver;
     ReceiveBatch& batch = GetReceiveBatch(enable_gro_);
-    if (link_probe_ && loop_.HasSocketError()) link_probe_->ReadDepartures(loop_.GetNow());
+    if (link_probe_ && (ready_event_.IsValid() ? link_probe_->HasPendingSample() : loop_.HasSocketError()))
+      link_probe_->ReadDepartures(loop_.GetNow());
     loop_.UpdateNow();
+    if (leaves_epoll_while_busy_ && loop_.GetNow() >= window_end_time_) UpdateWatch();
     for (const Timestamp yield_time = loop_.GetNow() + EventLoop::kMaxPhaseDuration;
          loop_.GetNow() < yield_time; loop_.UpdateNow()) {
       batch.ResetHeaders();
       batch.used_count =
           std::max(0, recvmmsg(socket_.GetValue(), batch.headers.data(), kBatchSize, 0, nullptr));
+      if (batch.used_count == 0) return;
+      ++nonempty_read_count_;
       loop_.UpdateNow();
       loop_.GetMeter().received_message_count.Add(static_cast<int64_t>(batch.used_count));
       const WallTime wall_time = std::chrono::floor<TimeDelta>(std::chrono::system_clock::now());
       for (size_t index = 0; index < batch.used_count; ++index) {
         if (prefetcher_ && index % kPrefetchedMessageCount == 0)
           AnnounceMessages(std::span(batch.headers).first(batch.used_count).subspan(index));
-        DeliverMessage(batch.headers[index], wall_time, *is_alive);
+        DeliverMessage(batch.headers[index], wall_time, *is_alive, receiver);
         if (!*is_alive) return;
       }
       if (batch.used_count < kBatchSize) return;
     }
     loop_.SkipNextSleep();
+  }
+
+  // Instead of a busy socket, the loop watches a descriptor that is always readable.
+  void UpdateWatch() {
+    window_end_time_ = loop_.GetNow() + kBusyWindow;
+    const bool was_busy = ready_event_.IsValid();
+    const bool is_busy = std::exchange(nonempty_read_count_, 0) >= kMinBusyReadCount / (was_busy ? 2 : 1);
+    if (is_busy == was_busy) return;
+    watch_ = {};
+    ready_event_ = is_busy ? FileDescriptor(eventfd(1, EFD_CLOEXEC)) : FileDescriptor();
+    watch_ = loop_.WatchReadable((ready_event_.IsValid() ? ready_event_ : socket_).GetValue(),
+                                 [this] { ReceiveMessages(); });
   }
 
   void AnnounceMessages(std::span<const mmsghdr> messages) const {
@@ -242,7 +270,9 @@ class UdpSocket final : public DatagramSocket {
     prefetcher_(std::span(datagrams).first(count));
   }
 
-  void DeliverMessage(mmsghdr& message, WallTime wall_time, const bool& is_alive) {
+  // `receiver` keeps `receiver_` alive, whose call may replace it or destroy the socket.
+  void DeliverMessage(mmsghdr& message, WallTime wall_time, const bool& is_alive,
+                      std::shared_ptr<Receiver>& receiver) {
     msghdr& header = message.msg_hdr;
     if (header.msg_flags & MSG_TRUNC) return counters_.Increment("udp_oversized_datagrams");
     size_t segment_size = message.msg_len;
@@ -267,7 +297,7 @@ class UdpSocket final : public DatagramSocket {
       return counters_.Increment("udp_stale_datagrams");
     const SocketAddress source = FromNativeAddress(*static_cast<NativeAddress*>(header.msg_name));
     for (size_t offset = 0; offset < payload.size() && is_alive && receiver_; offset += segment_size) {
-      const std::shared_ptr<Receiver> receiver = receiver_;  // The call may replace it or destroy the socket.
+      if (receiver != receiver_) receiver = receiver_;
       (*receiver)(source, payload.subspan(offset, std::min(segment_size, payload.size() - offset)),
                   Timestamp(last_arrival_time_));
     }
@@ -280,6 +310,7 @@ class UdpSocket final : public DatagramSocket {
   const bool enable_gro_;
   const bool drops_stale_datagrams_;
   const bool drops_stale_output_;
+  const bool leaves_epoll_while_busy_;
   // Without checksum offload, Linux 7.3 gives the segments of a GSO message wrong checksums after NAT.
   const bool is_gso_enabled_;
   StaleMediaFilter stale_media_filter_;
@@ -290,6 +321,7 @@ class UdpSocket final : public DatagramSocket {
   std::shared_ptr<const std::atomic<Timestamp>> send_deadline_;
   Timestamp last_arrival_time_ = loop_.GetNow();
   uint32_t drop_count_ = 0;
+  bool forbids_fragmentation_ = false;
 
   std::unique_ptr<LinkProbe> link_probe_;
   Bytes send_buffer_;
@@ -298,7 +330,10 @@ class UdpSocket final : public DatagramSocket {
   Timestamp first_queue_time_;  // The loop's cached time, which a lease check uses too.
   bool is_flush_scheduled_ = false;
 
-  const Registration watch_;
+  Timestamp window_end_time_;
+  int nonempty_read_count_ = 0;
+  FileDescriptor ready_event_;  // Valid while the socket is busy.
+  Registration watch_;
 };
 
 void SetBufferSizes(const FileDescriptor& socket, int size) {

@@ -18,6 +18,12 @@ struct UdpSocketOptions {
   bool shares_port = false;
   // Counts the sent bytes as those of the node's link, and observes that link's queue; see LinkProbe.
   bool probes_link = false;
+  // Takes the socket out of the epoll set while nearly every iteration of the loop finds input. In that set,
+  // the kernel takes two locks and calls back for each datagram that arrives or leaves.
+  bool leaves_epoll_while_busy = false;
+  // Until a datagram exceeds its path's MTU, the kernel generates no IPv4 identifiers, whose counters all
+  // cores share.
+  bool avoids_fragmentation = false;
   // While the thread cannot keep up, drops the datagrams that have waited, the large ones first.
   bool drops_stale_datagrams = false;
   // Drops what was queued before a pause of the process. A lease that was checked then may have ended since.
