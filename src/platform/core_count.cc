@@ -1,6 +1,6 @@
 #include "platform/core_count.h"
 
-#include <sched.h>
+#include <unistd.h>
 
 #include <fstream>
 #include <sstream>
@@ -24,9 +24,13 @@ std::optional<double> ReadGroupQuota(const std::filesystem::path& directory) {
 
 }  // namespace
 
-int CountAffinityCores() {
+std::optional<cpu_set_t> ReadProcessCores() {
   cpu_set_t cores;
-  if (sched_getaffinity(0, sizeof(cores), &cores) == 0) return CPU_COUNT(&cores);
+  return sched_getaffinity(getpid(), sizeof(cores), &cores) == 0 ? std::optional(cores) : std::nullopt;
+}
+
+int CountAffinityCores() {
+  if (const std::optional<cpu_set_t> cores = ReadProcessCores()) return CPU_COUNT(&*cores);
   return static_cast<int>(std::thread::hardware_concurrency());
 }
 
