@@ -11,7 +11,6 @@
 #include "cluster/membership/membership.h"
 #include "gateway/live_stream/live_stream_context.h"
 #include "platform/async_log.h"
-#include "platform/core_binding.h"
 #include "platform/core_count.h"
 #include "platform/curl_webhook_transport.h"
 #include "platform/directory_disk.h"
@@ -33,7 +32,6 @@
 #include "server/configuration/process_config.h"
 #include "server/node/node.h"
 #include "server/node/node_drain.h"
-#include "server/transport_threads/core_partition.h"
 #include "server/transport_threads/threaded_transport.h"
 #include "tools/speech_stamp/speech_stamp.h"
 
@@ -109,25 +107,34 @@ void RevokeDeadNode(const NodeProcessConfig& config, ByteView message) {
   loop.Run();
 }
 
-Result<int> RunMainThread(const NodeProcessConfig& config, const ClusterKeys& keys, ExitWatchdog& watchdog) {
+Result<int> RunNode(const std::filesystem::path& config_path) {
+  const Result<NodeProcessConfig> config = LoadNodeProcessConfig(config_path);
+  if (!config) return config.GetError();
+  const Result<ClusterKeys> keys = LoadClusterKeys(config->cluster.key_file);
+  if (!keys) return keys.GetError();
+  spdlog::set_formatter(std::make_unique<JsonLogFormatter>());
+
+  const auto watchdog = ExitWatchdog::Start([&](ByteView message) { RevokeDeadNode(*config, message); });
+  if (!watchdog) return watchdog.GetError();
+
   ProcessMeter process_meter;
   EventLoop loop;
   Counters counters;
   const AsyncLog async_log(loop, counters);
   loop.GetNetworkThread().LowerPriority();
-  const KeyFileWatcher key_watcher(loop, config.cluster.key_file, keys);
-  const auto fault_injector = StartFaultInjector(loop, config);
+  const KeyFileWatcher key_watcher(loop, config->cluster.key_file, *keys);
+  const auto fault_injector = StartFaultInjector(loop, *config);
   if (!fault_injector) return fault_injector.GetError();
-  auto disk = OpenDirectoryDisk(loop, config.data_directory);
+  auto disk = OpenDirectoryDisk(loop, config->data_directory);
   if (!disk) return disk.GetError();
-  const MediaAddresses& media_addresses = config.network.media;
+  const MediaAddresses& media_addresses = config->network.media;
   std::unique_ptr<DatagramSocket> media_socket;
   std::unique_ptr<WebRtcTransport> transport;
   std::vector<RtpLoop*> rtp_loops;
   std::vector<const EventLoop*> packet_loops = {&loop};
-  if (config.media_threads > 0) {
+  if (config->media_threads > 0) {
     auto threads =
-        ThreadedTransport::Start(loop, counters, media_addresses, config.media_threads, config.burst_rate);
+        ThreadedTransport::Start(loop, counters, media_addresses, config->media_threads, config->burst_rate);
     if (!threads) return threads.GetError();
     rtp_loops = (*threads)->ListRtpLoops();
     packet_loops = (*threads)->ListEventLoops();
@@ -138,33 +145,34 @@ Result<int> RunMainThread(const NodeProcessConfig& config, const ClusterKeys& ke
     media_socket = *std::move(socket);
     auto server =
         std::make_unique<WebRtcServer>(loop, *media_socket, media_addresses.ListCandidates(), counters);
-    if (config.burst_rate) server->LimitBursts(*config.burst_rate);
+    if (config->burst_rate) server->LimitBursts(*config->burst_rate);
     transport = std::move(server);
   }
   auto peer_socket =
-      CreateUdpSocket(loop, counters, config.node.peer_address, {.enable_gro = true, .probes_link = true});
+      CreateUdpSocket(loop, counters, config->node.peer_address,
+                      {.enable_gro = true, .probes_link = true, .leaves_epoll_while_busy = true});
   if (!peer_socket) return peer_socket.GetError();
-  const auto sip = SipListeners::Bind(loop, counters, config, std::move(rtp_loops));
+  const auto sip = SipListeners::Bind(loop, counters, *config, std::move(rtp_loops));
   if (!sip) return sip.GetError();
-  const std::unique_ptr<MetadataStore> etcd = CreateEtcdStore(loop, config);
+  const std::unique_ptr<MetadataStore> etcd = CreateEtcdStore(loop, *config);
   if (const FaultInjector* injector = fault_injector->get()) {
     *peer_socket = injector->WrapPeerSocket(std::move(*peer_socket));
     *disk = injector->WrapDisk(std::move(*disk));
   }
-  ThreadWorkerPool worker_pool(loop, GetEncoderThreadCount(config.node.encoder_slots));
+  ThreadWorkerPool worker_pool(loop, GetEncoderThreadCount(config->node.encoder_slots));
   ThreadCpuBurner cpu_burner(worker_pool);
   ResourceMeter resource_meter(packet_loops, [&] { return worker_pool.GetCpuTime(); });
 
   std::function<bool(const CallId&)> has_media;
-  if (config.enable_thinned_calls)
+  if (config->enable_thinned_calls)
     has_media = [](const CallId& call_id) { return !call_id.starts_with(kThinnedCallPrefix); };
   CurlWebhookTransport webhook_transport(loop);
   std::optional<S3Client> object_store;
-  if (config.object_storage) object_store.emplace(loop, *config.object_storage);
+  if (config->object_storage) object_store.emplace(loop, *config->object_storage);
   std::optional<SystemTcpConnector> stream_connector;
-  LiveStreamNetwork stream_network{.allowed_servers = config.stream_destinations};
-  if (!config.stream_destinations.empty()) {
-    const Result<TlsClient> tls = TlsClient::Load(config.stream_tls_authority_file);
+  LiveStreamNetwork stream_network{.allowed_servers = config->stream_destinations};
+  if (!config->stream_destinations.empty()) {
+    const Result<TlsClient> tls = TlsClient::Load(config->stream_tls_authority_file);
     if (!tls) return tls.GetError();
     stream_network.connector = &stream_connector.emplace(loop, *tls);
   }
@@ -182,32 +190,15 @@ Result<int> RunMainThread(const NodeProcessConfig& config, const ClusterKeys& ke
                               has_media,
                               [&] { return process_meter.MeasureUsage(); },
                               &webhook_transport,
-                              [&](const NodeIdentity& self) { watchdog.SendMessage(Serialize(self)); },
+                              [&](const NodeIdentity& self) { (*watchdog)->SendMessage(Serialize(self)); },
                               std::bind_front(InjectFaults, fault_injector->get())};
   environment.measure_resources = [&] { return resource_meter.MeasureUsage(); };
   if (object_store) environment.object_store = &*object_store;
   environment.live_stream_network = &stream_network;
-  NodeConfig node_config = config.node;
-  if (config.enable_speech_stamps) node_config.mix_observer = tools::CopySpeechStamps;
+  NodeConfig node_config = config->node;
+  if (config->enable_speech_stamps) node_config.mix_observer = tools::CopySpeechStamps;
   Node node(node_config, key_watcher.GetKeyRings(), std::move(environment));
-  return ServeUntilSignal(loop, config, node);
-}
-
-Result<int> RunNode(const std::filesystem::path& config_path) {
-  const Result<NodeProcessConfig> config = LoadNodeProcessConfig(config_path);
-  if (!config) return config.GetError();
-  const Result<ClusterKeys> keys = LoadClusterKeys(config->cluster.key_file);
-  if (!keys) return keys.GetError();
-  spdlog::set_formatter(std::make_unique<JsonLogFormatter>());
-
-  const auto watchdog = ExitWatchdog::Start([&](ByteView message) { RevokeDeadNode(*config, message); });
-  if (!watchdog) return watchdog.GetError();
-
-  Result<int> exit_code = 0;
-  RunWithCoreBinding(
-      [&](const cpu_set_t& cores) { return getenv("NOBIND") ? cpu_set_t{} : SelectMainThreadCores(cores, config->media_threads); },
-      [&] { exit_code = RunMainThread(*config, *keys, **watchdog); });
-  return exit_code;
+  return ServeUntilSignal(loop, *config, node);
 }
 
 }  // namespace

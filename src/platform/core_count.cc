@@ -1,6 +1,6 @@
 #include "platform/core_count.h"
 
-#include <unistd.h>
+#include <sched.h>
 
 #include <fstream>
 #include <sstream>
@@ -24,13 +24,9 @@ std::optional<double> ReadGroupQuota(const std::filesystem::path& directory) {
 
 }  // namespace
 
-std::optional<cpu_set_t> ReadProcessCores() {
-  cpu_set_t cores;
-  return sched_getaffinity(getpid(), sizeof(cores), &cores) == 0 ? std::optional(cores) : std::nullopt;
-}
-
 int CountAffinityCores() {
-  if (const std::optional<cpu_set_t> cores = ReadProcessCores()) return CPU_COUNT(&*cores);
+  cpu_set_t cores;
+  if (sched_getaffinity(0, sizeof(cores), &cores) == 0) return CPU_COUNT(&cores);
   return static_cast<int>(std::thread::hardware_concurrency());
 }
 

@@ -1,18 +1,12 @@
 #pragma once
 
-#include <sched.h>
-
 #include <filesystem>
 #include <optional>
 #include <string_view>
 
 namespace ronde {
 
-// Returns the affinity mask of the process's initial thread, which `taskset --pid` shows and changes. Other
-// threads may be bound to a part of it.
-std::optional<cpu_set_t> ReadProcessCores();
-
-// Returns the number of `ReadProcessCores`.
+// Returns the cores in the affinity mask of the calling thread.
 int CountAffinityCores();
 
 // Returns the lowest CPU quota, in cores, of a process's control groups and their ancestors. `memberships` is

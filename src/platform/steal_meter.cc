@@ -6,7 +6,6 @@
 #include <sstream>
 #include <utility>
 
-#include "platform/core_count.h"
 #include "platform/files.h"
 
 namespace ronde {
@@ -22,8 +21,9 @@ double StealMeter::MeasureAvailableShare(Timestamp now) {
   if (now < next_sample_time_) return available_share_;
   next_sample_time_ = now + kSampleInterval;
   const Result<std::string> stat_text = ReadWholeFile("/proc/stat");
-  const std::optional<cpu_set_t> cores = ReadProcessCores();
-  return stat_text && cores ? AddSample(*stat_text, *cores) : available_share_;
+  cpu_set_t cores;
+  if (!stat_text || sched_getaffinity(0, sizeof(cores), &cores) != 0) return available_share_;
+  return AddSample(*stat_text, cores);
 }
 
 double StealMeter::AddSample(std::string_view stat_text, const cpu_set_t& cores) {

@@ -11,10 +11,4 @@ cpu_set_t SelectCorePart(const cpu_set_t& cores, int part_index, int part_count)
   return part;
 }
 
-cpu_set_t SelectMainThreadCores(const cpu_set_t& cores, int media_thread_count) {
-  const int part_count = media_thread_count + 1;
-  if (CPU_COUNT(&cores) < part_count) return {};
-  return CPU_COUNT(&cores) >= 2 * part_count ? cores : SelectCorePart(cores, media_thread_count, part_count);
-}
-
 }  // namespace ronde

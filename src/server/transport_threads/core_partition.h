@@ -9,8 +9,4 @@ namespace ronde {
 // others are idle, which disjoint parts prevent. See journal/decisions/media_thread_scaling.md.
 cpu_set_t SelectCorePart(const cpu_set_t& cores, int part_index, int part_count);
 
-// Returns the cores to which the main thread may be bound without taking the only core of a media thread.
-// The media threads have the first of `media_thread_count + 1` parts.
-cpu_set_t SelectMainThreadCores(const cpu_set_t& cores, int media_thread_count);
-
 }  // namespace ronde

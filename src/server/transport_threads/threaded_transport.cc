@@ -2,7 +2,6 @@
 
 #include <numeric>
 
-#include "platform/core_count.h"
 #include "server/transport_threads/connection_proxy.h"
 #include "server/transport_threads/core_partition.h"
 
@@ -53,13 +52,13 @@ Result<std::unique_ptr<ThreadedTransport>> ThreadedTransport::Start(EventLoop& m
 }
 
 void ThreadedTransport::PartitionCores() {
-  const std::optional<cpu_set_t> cores = ReadProcessCores();
-  if (!cores || CPU_EQUAL(&*cores, &partitioned_cores_)) return;
-  partitioned_cores_ = *cores;
+  cpu_set_t cores;
+  if (sched_getaffinity(0, sizeof(cores), &cores) != 0 || CPU_EQUAL(&cores, &partitioned_cores_)) return;
+  partitioned_cores_ = cores;
   const auto thread_count = static_cast<int>(threads_.size());
   // The last part is left free for the main thread.
   for (int index = 0; index < thread_count; ++index)
-    threads_[index].GetDriver().SetAffinity(SelectCorePart(*cores, index, thread_count + 1));
+    threads_[index].GetDriver().SetAffinity(SelectCorePart(cores, index, thread_count + 1));
 }
 
 void ThreadedTransport::RunTick() {
