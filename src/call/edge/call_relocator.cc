@@ -168,8 +168,8 @@ void CallRelocator::AssignGroups() {
   for (const auto& [node_id, reservation] : std::exchange(reservations_, {})) {
     context_.messenger.Send(node_id, ReduceReservationMessage{reservation.id, reservation.used_weight});
     if (reservation.used_weight > 0) {
-      spdlog::warn("event=clients_relocated target_node_id={} weight={:.1f} demand={:.2f}",
-                   ToInteger(node_id), reservation.used_weight, excess_.demand);
+      spdlog::warn("event=clients_relocated target_node_id={} weight={:.1f} demand={:.2f} is_urgent={}",
+                   ToInteger(node_id), reservation.used_weight, excess_.demand, excess_.is_urgent);
     }
   }
 }

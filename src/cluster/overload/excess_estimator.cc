@@ -32,6 +32,8 @@ constexpr double kRemainingCoreShare = 0.85;
 // after the second, which shows that no slot is free.
 constexpr size_t kMinEncoderShortageCount = 5;
 constexpr size_t kLastingEncoderShortageCount = 20;
+// The clients of a packet path that takes less would free no time worth their move.
+constexpr double kMinFreedCoreShare = 0.3;
 // Skipped pictures do not show how much time is missing, so this share moves at a time.
 constexpr double kEncoderShortageShare = 0.15;
 constexpr double kEncoderShortageDemand = 1.05;
@@ -44,6 +46,7 @@ double GetLoad(const ExcessEstimator::Sample& sample) {
 
 void ExcessEstimator::AddSample(const Sample& sample) {
   client_weight_ = sample.client_weight;
+  packet_path_core_share_ = sample.usage.packet_path_core_share;
   recent_costs_ = {recent_costs_[1], sample.usage.packet_path_load / std::max(client_weight_, 1.0)};
   (encoder_shortages_ <<= 1)[0] = sample.lacks_encoder_time;
   if (GetLoad(sample) > kMinSaturatedLoad) {
@@ -57,6 +60,7 @@ void ExcessEstimator::AddSample(const Sample& sample) {
     return;
   const auto update = [](double& average, double value) { average += kReferenceGain * (value - average); };
   update(reference_.bit_rate, sample.bit_rate);
+  update(reference_.core_count, sample.usage.packet_path_core_count);
   update(reference_.client_weight, sample.client_weight);
   update(reference_.packet_path_load, sample.usage.packet_path_load);
   update(reference_.encoder_core_share, sample.usage.encoder_core_share);
@@ -82,11 +86,16 @@ std::optional<Excess> ExcessEstimator::FindExcess() const {
   const size_t shortage_count = encoder_shortages_.count();
   if (!encoder_shortages_[0] || shortage_count < kMinEncoderShortageCount) return excess;
   if (!excess) {
-    const bool is_lasting = shortage_count >= kLastingEncoderShortageCount;
-    excess = {kEncoderShortageDemand, client_weight_ * (is_lasting ? 1 - kEncoderShortageShare : 1)};
+    const bool moves_clients =
+        shortage_count >= kLastingEncoderShortageCount && packet_path_core_share_ > kMinFreedCoreShare;
+    excess = {kEncoderShortageDemand, client_weight_ * (moves_clients ? 1 - kEncoderShortageShare : 1)};
   }
   excess->rendition_share = std::max(excess->rendition_share, kEncoderShortageShare);
   return excess;
+}
+
+double ExcessEstimator::MeasureContention(const ResourceUsage& usage) const {
+  return reference_.core_count / usage.packet_path_core_count;
 }
 
 bool ExcessEstimator::IsSaturated() const {
@@ -110,7 +119,8 @@ std::optional<Excess> ExcessEstimator::FindPacketExcess() const {
   const TimeDelta queue_delay = last.usage.queue_delay;
   const bool is_link_full = last.link_load >= last.usage.packet_path_load;
   const double expected_load = std::max(GetReferenceCost() * last.client_weight, kMinReferenceLoad);
-  const double slowdown = is_link_full ? 1 : std::max(demand / expected_load, 1.0);
+  const double slowdown =
+      is_link_full ? 1 : std::max({demand / expected_load, MeasureContention(last.usage), 1.0});
   // Larger batches let a machine that has slowed down keep up for a moment, until the keyframes come.
   const bool has_slowed_down = slowdown > kMinSuddenSlowdown && demand > kMinFullLoad &&
                                queue_delay > LoadShedder::kMaxHarmlessQueueDelay / 2;
@@ -120,11 +130,13 @@ std::optional<Excess> ExcessEstimator::FindPacketExcess() const {
 
   demand = std::max(demand, 1.0);
   const bool is_severe = std::max(demand, slowdown) > kMinSevereRatio;
-  double remaining_share = (is_severe ? kRemainingLoadIfSevere : kRemainingLoad) / demand;
+  const double remaining_share = (is_severe ? kRemainingLoadIfSevere : kRemainingLoad) / demand;
   // The inputs of renditions load the packet path too.
   Excess excess{.demand = demand,
+                .max_client_weight = remaining_share * last.client_weight,
                 .rendition_share = is_severe ? 1 - remaining_share : 0,
                 .is_urgent = is_severe || queue_delay > kMaxHandoverQueueDelay,
+                .has_slowed_down = slowdown > kMinCostJump,
                 .saturating_weight = last.client_weight / demand};
   if (!is_link_full && reference_.encoder_core_share > 0 && last.usage.packet_path_core_share > 0) {
     // The encoders yield to the packet path, and have slowed down as much.
@@ -134,10 +146,7 @@ std::optional<Excess> ExcessEstimator::FindPacketExcess() const {
     excess.rendition_share =
         std::clamp(1 - (kRemainingCoreShare - remaining_share * core_demand) / encoder_demand,
                    excess.rendition_share, 1.0);
-    // The renditions may find no slot elsewhere.
-    remaining_share = std::clamp((kRemainingCoreShare - encoder_demand) / core_demand, 0.0, remaining_share);
   }
-  excess.max_client_weight = remaining_share * last.client_weight;
   return excess;
 }
 

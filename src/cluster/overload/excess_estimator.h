@@ -18,6 +18,7 @@ struct Excess {
   double rendition_share = 0;
   // The input waits too long for handovers, whose two connections would add to the queue.
   bool is_urgent = false;
+  bool has_slowed_down = false;
   // The client weight that fills the packet path or the link.
   double saturating_weight = HUGE_VAL;
 };
@@ -50,16 +51,21 @@ class ExcessEstimator {
     double client_weight = 0;
     double packet_path_load = 0;
     double encoder_core_share = 0;
+    double core_count = 0;
   };
 
   bool IsSaturated() const;
+  // By how much the time that other processes and the hypervisor take has slowed the threads down.
+  double MeasureContention(const ResourceUsage& usage) const;
   double EstimateDemand(const Sample& sample) const;
   std::optional<Excess> FindPacketExcess() const;
 
   Reference reference_;
   std::deque<Sample> saturated_samples_;  // The latest, in a row.
   std::bitset<30> encoder_shortages_;     // Of the latest samples, from the last one.
+  // Of the last sample.
   double client_weight_ = 0;
+  double packet_path_core_share_ = 0;
   std::array<double, 2> recent_costs_{};
 };
 

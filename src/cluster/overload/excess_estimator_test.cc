@@ -73,7 +73,7 @@ TEST_F(ExcessEstimatorTest, CountsTheEncodersOfAMachineThatHasSlowedDown) {
   const std::optional<Excess> excess = estimator_.FindExcess();
   ASSERT_TRUE(excess);
   EXPECT_NEAR(excess->demand, 2, 0.01);
-  EXPECT_EQ(excess->max_client_weight, 0);
+  EXPECT_NEAR(excess->rendition_share, 0.65, 0.01);
 }
 
 TEST_F(ExcessEstimatorTest, MovesRenditionsBeforeClientsWhilePicturesAreSkipped) {

@@ -412,15 +412,21 @@ void OverloadControl::UpdateBatchDelay() {
 }
 
 void OverloadControl::UpdateExcess(const ResourceUsage& usage, double bit_rate, bool has_skipped_pictures) {
-  excess_estimator_.AddSample(
-      {usage, GetLinkShare(bit_rate), bit_rate, client_weight_, /*is_shedding=*/shedder_.GetDepth() > 0,
-       /*lacks_encoder_time=*/has_skipped_pictures &&
-           (usage.encoder_load > kEncoderLimit ||
-            usage.packet_path_core_count < kMinUncontendedShare * nominal_core_count_)});
+  // Idle loops do not show that other processes take the cores, but a recent excess does.
+  const bool are_cores_full = usage.encoder_load > kEncoderLimit ||
+                              usage.packet_path_core_count < kMinUncontendedShare * nominal_core_count_ ||
+                              excess_time_ > scheduler_.GetNow() - kExcessHoldTime;
+  excess_estimator_.AddSample({.usage = usage,
+                               .link_load = GetLinkShare(bit_rate),
+                               .bit_rate = bit_rate,
+                               .client_weight = client_weight_,
+                               .is_shedding = shedder_.GetDepth() > 0,
+                               .lacks_encoder_time = has_skipped_pictures && are_cores_full});
   is_input_waiting_ = usage.queue_delay > LoadShedder::kMaxHarmlessQueueDelay;
   std::optional<Excess> excess = excess_estimator_.FindExcess();
-  // A move would add handshakes and keyframes to the congestion.
-  if (!excess || network_.GetLoad() > 0) return;
+  // A move would add handshakes and keyframes to a congestion. But a node that is slow itself also gets its
+  // acknowledgements late.
+  if (!excess || (network_.GetLoad() > 0 && !excess->has_slowed_down)) return;
   excess_time_ = scheduler_.GetNow();
   if (excess_observer_) excess_observer_(*excess);
 }
