@@ -56,6 +56,9 @@
 - [READ-13: after `ttl_s`, reads forgot a lock and a removal that joins enforced](calls/read_13_expired_settings.md)
 - [WEB-10, WEB-11, WEB-12: people who may return were locked out](calls/web_10_11_12_locked_out.md)
 - [WEB-8: the size of the overrides blocked a removal](calls/web_8_size_limit_blocks_removal.md)
+- [DATA-1: a repeated server message was delivered twice after a resume](calls/data_1_repeated_server_message.md)
+- [EVENT-1: the write budget of a call limited the joins of a large event](calls/event_1_write_budget_limits_large_events.md)
+- [OPEN-13: a confirmed data message misses a recipient who reconnects (partly fixed)](calls/open_13_data_during_reconnect.md)
 
 ## Cells
 
@@ -70,6 +73,8 @@
 - [REGION-2: a takeover undid a recording's confirmed stop](cells/region_2_repeated_stop.md)
 - [REGION-6: after a takeover or a move between cells, clients dropped all data messages](cells/region_6_sequencer_of_two_cells.md)
 - [LATE-3: after a rolling upgrade, a lost cell never returned](cells/late_3_old_monitors_truncate_table.md)
+- [ADMIN-9: `retire-lost` lost usage that had long been final](cells/admin_9_usage_of_lost_cell.md)
+- [CELL-12: a move back to a region extended that region's recovery](cells/cell_12_return_extends_recovery.md)
 
 ## Clients
 
@@ -125,6 +130,8 @@
 - [PAGE-6, PAGE-7, PAGE-9 to 12: faults of the meeting page](clients/page_6_meeting_page.md)
 - [READ-8: a client that got another's released address lost its uplink](clients/read_8_reused_client_address.md)
 - [USE-4, USE-5, USE-7, HOST-3: a moderator or a moved participant was not told what had happened](clients/use_4_outcomes_of_moderation.md)
+- [RELOC-2: a move to a breakout that crossed a switch ended the SDK's call](clients/reloc_2_move_crosses_switch.md)
+- [RELOC-5: relocated clients returned to the node that had been slow](clients/reloc_5_return_to_recovered_node.md)
 
 ## Crashes
 
@@ -141,6 +148,7 @@
 - [READ-1: one signalling message with `1e999` aborted a node](crashes/read_1_infinite_number.md)
 - [READ-2: a sender of a few kbit/s took 1 GiB of the encoder's node](crashes/read_2_decoder_memory.md)
 - [SPEC-1: a static screen of 3840 x 2456 aborted its node](crashes/spec_1_still_picture_size.md)
+- [BUDGET-1: many senders of large pictures could exhaust a node's memory](crashes/budget_1_node_picture_memory.md)
 
 ## Known issues
 
@@ -323,6 +331,12 @@
 - [WEB-6: "admit all" admitted an absent identity](privacy/web_6_admit_all_admits_absent_identity.md)
 - [HOSTING-2: a late join that was forwarded to a breakout made the old recording record the next meeting](privacy/hosting_2_late_breakout_join.md)
 - [LATE-1: a restore did not revoke the tokens of a recent scoped key](privacy/late_1_stale_key_list.md)
+- [AFTER-1: a removal in a main call refused the PINs of an unrelated breakout](privacy/after_1_removal_refuses_other_pins.md)
+- [AFTER-4: a withdrawal missed a breakout that was joined later, and a link prolonged its main call's end](privacy/after_4_link_withdrawal_and_expiry.md)
+- [BREAKOUT-1, WEB-7: a removal missed a breakout's own token, a prepared grant and a move in flight](privacy/breakout_1_web_7_rights_without_a_move.md)
+- [MEETING-2: a guest who was admitted after a meeting's loss could enter its recording or stream](privacy/meeting_2_admission_after_loss.md)
+- [OPEN-18: after a restore, a removal was confirmed while cut-off nodes served the participant](privacy/open_18_removal_after_restore.md)
+- [OPEN-21: the PINs, SIP credentials and playback links of a removed key stayed valid](privacy/open_21_removed_key.md)
 
 ## Recordings
 
@@ -393,6 +407,13 @@
 - [SPEECH-1: speech that overtook a handover's `commit` was discarded unmarked](recordings/speech_1_delayed_commit.md)
 - [SPEECH-2: a stall at an unmute was taken for a paused clock](recordings/speech_2_stall_at_unmute.md)
 - [SPEECH-4: a forbidden microphone on a standby caused a speech gap](recordings/speech_4_muted_standby.md)
+- [AFTER-2: a live playlist replaced its last entry](recordings/after_2_live_playlist_tail.md)
+- [AFTER-3: a recording from a rolling upgrade had two timelines](recordings/after_3_upgrade_shifts_tracks.md)
+- [FIELD-10: a marker bit on each H.264 slice stopped the video](recordings/field_10_marker_on_each_slice.md)
+- [MEETING-1: an overload ended the recording of a participant who reloaded](recordings/meeting_1_overloaded_reload.md)
+- [OPEN-7, OPEN-71: replicas were dropped although the bucket lacked a good copy](recordings/open_7_71_drop_without_good_copy.md)
+- [RELOC-4 (SPEECH-5): a saturated node dropped recorded speech without a marker](recordings/reloc_4_stale_speech.md)
+- [A handover from a slow node lost speech without a marker](recordings/slow_node_handover_speech.md)
 
 ## Regressions
 
@@ -472,6 +493,8 @@
 - [ROOM-8: speech was lost when audio timestamps stepped back](rooms/room_8_audio_timestamp_step.md)
 - [ROOM-9: keys of a PIN were lost or doubled](rooms/room_9_pin_keys.md)
 - [OPEN-48: repeated crashes quarantine all RTP ports](rooms/open_48_quarantined_ports.md)
+- [RELOC-1: a relocation during an outage of etcd hung up rooms](rooms/reloc_1_relocation_without_etcd.md)
+- [RELOC-3: a relocated room's previous node answered 481](rooms/reloc_3_previous_node_answers_481.md)
 
 ## Simulation
 
@@ -485,6 +508,8 @@
 - [SIM-8: a recording ends before its stop without a marker](simulation/sim_8_leave_during_pause_of_all_nodes.md)
 - [SIM-9: a phone's view of a room does not resume without a slot](simulation/sim_9_phone_without_slot.md)
 - [CHECK-5, CHECK-6, CHECK-10: the recording checks skipped too much](simulation/check_5_6_10_speech_check.md)
+- [OPEN-58: shed clients, recording gaps and a second copy in `global_peak`](simulation/open_58_global_peak.md)
+- [A tile was 420 ms late without a flag](simulation/seed_7181_queue_taken_for_slow_clock.md)
 
 ## Timing
 
@@ -502,6 +527,7 @@
 - [TIME-9: placement chose nodes that refuse](timing/time_9_unpublished_loads.md)
 - [BOUND-2: four requests with one link delayed another recording's playback](timing/bound_2_link_delays_other_playback.md)
 - [LOAD-4: HLS viewers put gaps in another call's recording](timing/load_4_playback_stalls_composites.md)
+- [OPEN-55: a preempted rendition stopped without a notice](timing/open_55_preemption_without_notice.md)
 
 ## Webhooks
 
@@ -513,3 +539,4 @@
 - [CONN-1, OPS-4: after an outage, a timeout got the time of somebody's later leave](webhooks/conn_1_ops_4_order_of_departures.md)
 - [LEAD-9: an unreadable page stopped the webhooks of other tenants](webhooks/lead_9_unreadable_page_blocks_tenants.md)
 - [OPEN-51: the outbox grew in etcd while no page could be written](webhooks/open_51_outbox_fills_etcd.md)
+- [OPEN-10: the events of a page are lost with its three disks (open)](webhooks/open_10_lost_page.md)

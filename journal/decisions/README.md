@@ -8,6 +8,7 @@
 - [Bandwidth estimation for unpaced, layered video](bandwidth_estimation.md)
 - [Baseline](baseline.md)
 - [Comparison with the baseline](baseline_comparison.md)
+- [Rights in a breakout that no move has given](breakout_links.md)
 - [A main call's changes in its breakouts](breakout_updates.md)
 - [The browser client, and what Chromium exposed](browser_client.md)
 - [The SDK: subscriptions, the participant list, and what real browsers exposed](browser_sdk.md)
@@ -22,6 +23,8 @@
 - [One checker for joins, API answers, webhooks and recordings](call_state_checker.md)
 - [What etcd commits for the call state](call_state_on_etcd.md)
 - [Bounding what one call costs etcd and the control channel](call_write_cost.md)
+- [`peak_mix` at full size: where the time goes, and what does not remove it](capacity_profile.md)
+- [Shortening the takeover of a lost cell](cell_fence_time.md)
 - [Moving the calls of a lost cell](cell_takeover.md)
 - [Tests and checks that changed since 0.2.0](changed_tests.md)
 - [Review of the changed checks](check_review.md)
@@ -44,6 +47,7 @@
 - [The entry screen and short PINs](entry_screen.md)
 - [gRPC to etcd](etcd_grpc.md)
 - [Mutual TLS for etcd](etcd_tls.md)
+- [Refusals of a large event, and of the planned load](event_refusals.md)
 - [Webhook events of a cell that is lost](events_of_a_lost_cell.md)
 - [The export has a segment index](export_seek_index.md)
 - [Failover time](failover_time.md)
@@ -123,6 +127,7 @@
 - [Simulating and checking several cells](regional_checker.md)
 - [A relay tree that the subscribers build and repair](relay_tree.md)
 - [Comparison with the last release](release_comparison.md)
+- [Moving work off a saturated node](relocation.md)
 - [Edges outside a call's home](remote_edges.md)
 - [A removal covers the credentials that were used (4.3)](removal_covers_credentials.md)
 - [Rendition ownership when a transaction's outcome is unknown](rendition_ownership.md)

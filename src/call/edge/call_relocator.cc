@@ -59,14 +59,6 @@ CallRelocator::CallRelocator(const EdgeContext& context, OverloadControl& overlo
             overload_.ReduceReservation(message.reservation_id, message.used_weight);
           })) {}
 
-double CallRelocator::GetImmovableWeight() const {
-  double weight = overload_.GetClientWeight();
-  for (const auto& [connection_id, connection] : connections_) {
-    if (connection.CanRelocate() || connection.IsRelocating()) weight -= connection.GetWeight();
-  }
-  return weight;
-}
-
 void CallRelocator::RelocateClients(const Excess& excess) {
   const Timestamp now = context_.scheduler.GetNow();
   if (move_time_ && now - *move_time_ >= (excess.demand > kMinContradictingDemand ? kMinEstimateHoldTime

@@ -44,8 +44,6 @@ class CallRelocator {
   void RelocateClients(const Excess& excess);
   // The one that it acts on.
   const Excess& GetExcess() const { return excess_; }
-  // Of the rooms and the other clients that it cannot send away.
-  double GetImmovableWeight() const;
 
  private:
   struct Group {

@@ -151,10 +151,11 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeyRings
             if (rooms_) rooms_->HangUpRooms();
           },
           std::move(on_drained)),
-      relief_(edge_, rendition_host_,
-              [this](size_t count) {
-                if (rooms_) rooms_->RelocateRooms(count);
-              }),
+      relief_(
+          edge_, rendition_host_, [this] { return rooms_ ? rooms_->GetSessionCount() : 0; },
+          [this](size_t count) {
+            if (rooms_) rooms_->RelocateRooms(count);
+          }),
       http_router_(keys.api_key),
       audio_feeds_({cluster_clock, messenger, membership, environment.counters, environment.worker_pool,
                     overload_, http_router_, keys.token_key,

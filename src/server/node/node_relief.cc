@@ -17,10 +17,11 @@ constexpr double kMaxMeanLoadForRooms = 0.8;
 }  // namespace
 
 NodeRelief::NodeRelief(EdgeService& edge, const RenditionHost& rendition_host,
-                       std::function<void(size_t)> relocate_rooms)
+                       std::function<size_t()> count_rooms, std::function<void(size_t)> relocate_rooms)
     : context_(edge.GetContext()),
       overload_(edge.GetOverloadControl()),
       rendition_host_(rendition_host),
+      count_rooms_(std::move(count_rooms)),
       relocate_rooms_(std::move(relocate_rooms)),
       call_relocator_(context_, overload_, edge.GetStandbyGroups(), edge.GetConnections()) {
   overload_.SetExcessObserver(std::bind_front(&NodeRelief::HandleExcess, this));
@@ -35,12 +36,12 @@ void NodeRelief::HandleExcess(const Excess& excess) {
 // A room that refuses the re-INVITE loses its call, so rooms move only if they alone would saturate the node.
 void NodeRelief::RelocateRooms(const Excess& excess) {
   const Timestamp now = context_.scheduler.GetNow();
-  const double weight = call_relocator_.GetImmovableWeight();
+  // A room has a weight of 1.
+  const auto weight = static_cast<double>(count_rooms_());
   if (now < next_room_time_ || !excess.is_urgent || weight <= excess.saturating_weight ||
       overload_.GetClusterCapacity().mean_load > kMaxMeanLoadForRooms)
     return;
   next_room_time_ = now + kRoomInterval;
-  // A room has a weight of 1.
   relocate_rooms_(static_cast<size_t>(std::ceil(weight - kRemainingRoomLoad * excess.saturating_weight)));
 }
 

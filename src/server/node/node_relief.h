@@ -10,7 +10,7 @@ namespace ronde {
 class NodeRelief {
  public:
   // `relocate_rooms` starts the handover of up to that many rooms.
-  NodeRelief(EdgeService& edge, const RenditionHost& rendition_host,
+  NodeRelief(EdgeService& edge, const RenditionHost& rendition_host, std::function<size_t()> count_rooms,
              std::function<void(size_t count)> relocate_rooms);
 
  private:
@@ -21,6 +21,7 @@ class NodeRelief {
   const EdgeContext& context_;
   OverloadControl& overload_;
   const RenditionHost& rendition_host_;
+  const std::function<size_t()> count_rooms_;
   const std::function<void(size_t)> relocate_rooms_;
   CallRelocator call_relocator_;
   Timestamp next_rendition_time_ = Timestamp::min();
