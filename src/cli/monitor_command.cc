@@ -21,7 +21,7 @@ namespace {
 struct DeploymentLinks {
   DeploymentLinks(const CellConfig& cell, EventLoop& loop, Messenger& messenger,
                   MetadataStore& metadata_store, Counters& counters)
-      : directory(loop, cell.directory_addresses, cell.directory_tls),
+      : directory(loop, cell.directory_addresses, cell.directory_tls, /*is_distant=*/true),
         gateway(cell.record, loop, messenger, metadata_store, directory, counters),
         view_mirror(cell.record, loop, messenger, metadata_store),
         lease_grantor(loop, messenger, metadata_store) {}

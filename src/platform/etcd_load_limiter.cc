@@ -13,9 +13,9 @@ constexpr int kMaxSlowWriteCount = 4;
 
 }  // namespace
 
-bool EtcdLoadLimiter::CanStartAttempt(bool is_read_only) const {
+bool EtcdLoadLimiter::CanStartAttempt(bool is_read_only, size_t group_index) const {
   return GetSlowResponseTime() == 0us ||
-         running_counts_[is_read_only] < (is_read_only ? kMaxSlowReadCount : kMaxSlowWriteCount);
+         running_counts_[group_index][is_read_only] < (is_read_only ? kMaxSlowReadCount : kMaxSlowWriteCount);
 }
 
 void EtcdLoadLimiter::AddResponseTime(TimeDelta response_time) {

@@ -33,10 +33,13 @@ struct EtcdStore::PendingRequest {
   size_t running_attempt_count = 0;
 };
 
-EtcdStore::EtcdStore(EventLoop& loop, std::vector<HostAddress> member_addresses, std::optional<TlsClient> tls)
+EtcdStore::EtcdStore(EventLoop& loop, std::vector<HostAddress> member_addresses, std::optional<TlsClient> tls,
+                     bool is_distant)
     : loop_(loop),
       member_addresses_(std::move(member_addresses)),
+      is_distant_(is_distant),
       member_index_(loop.GenerateRandom() % member_addresses_.size()),
+      limiter_(member_addresses_.size()),
       // Makes a member without a leader refuse requests and end watches, instead of leaving them pending.
       http_client_(loop, {{"hasleader", "true"}}, std::move(tls), HttpClient::Protocol::kGrpc) {}
 
@@ -79,7 +82,7 @@ void EtcdStore::StartAttempt(const std::shared_ptr<PendingRequest>& request) {
   if (!request->callback) return;
   const bool is_hedge = request->running_attempt_count > 0;
   if (is_hedge && hedge_count_ >= kMaxHedgeCount) return;
-  if (!limiter_.CanStartAttempt(request->is_read_only)) {
+  if (!limiter_.CanStartAttempt(request->is_read_only, GetLimiterGroup(member_index_))) {
     if (is_hedge) return;
     loop_.ScheduleTask(loop_.GetNow() + kLimiterPollInterval, guard_.Bind([this, request] {
       if (loop_.GetNow() + limiter_.GetSlowResponseTime() < request->deadline) return StartAttempt(request);
@@ -94,13 +97,12 @@ void EtcdStore::StartAttempt(const std::shared_ptr<PendingRequest>& request) {
   const size_t member_index = member_index_;
   ++request->attempt_count;
   ++request->running_attempt_count;
+  const TimeDelta hedge_delay = kSlowResponseTime + (is_distant_ ? 1 : 4) * limiter_.GetSlowResponseTime();
   const TaskId slow_response_task =
-      loop_.ScheduleTask(loop_.GetNow() + kSlowResponseTime + 4 * limiter_.GetSlowResponseTime(),
-                         guard_.Bind([this, request, member_index] {
-                           AvoidMember(member_index);
-                           if (request->is_read_only && loop_.GetNow() < request->deadline)
-                             StartAttempt(request);
-                         }));
+      loop_.ScheduleTask(loop_.GetNow() + hedge_delay, guard_.Bind([this, request, member_index] {
+        AvoidMember(member_index);
+        if (request->is_read_only && loop_.GetNow() < request->deadline) StartAttempt(request);
+      }));
   SendToMember(member_index, request->message, request->is_read_only,
                std::max(request->deadline - loop_.GetNow(), kRetryDelay),
                [this, request, member_index, slow_response_task, is_hedge](
@@ -127,11 +129,12 @@ void EtcdStore::StartAttempt(const std::shared_ptr<PendingRequest>& request) {
 
 void EtcdStore::SendToMember(size_t member_index, HttpRequest request, bool is_read_only, TimeDelta timeout,
                              HttpClient::Callback callback) {
-  limiter_.StartAttempt(is_read_only);
+  const size_t group_index = GetLimiterGroup(member_index);
+  limiter_.StartAttempt(is_read_only, group_index);
   http_client_.SendRequestWithGracePeriod(
       member_addresses_[member_index], std::move(request), timeout, kGracePeriod, std::move(callback),
-      [this, is_read_only, start_time = loop_.GetNow()](bool was_answered) {
-        limiter_.EndAttempt(is_read_only);
+      [this, is_read_only, group_index, start_time = loop_.GetNow()](bool was_answered) {
+        limiter_.EndAttempt(is_read_only, group_index);
         if (was_answered) limiter_.AddResponseTime(loop_.GetNow() - start_time);
       });
 }

@@ -16,8 +16,10 @@ class EtcdWatch;
 // could otherwise report failed conditions for a transaction that succeeded.
 class EtcdStore final : public BatchMetadataStore {
  public:
-  // `member_addresses` holds the client addresses of the members and is not empty.
-  EtcdStore(EventLoop& loop, std::vector<HostAddress> member_addresses, std::optional<TlsClient> tls);
+  // `member_addresses` holds the client addresses of the members and is not empty. With `is_distant`, a high
+  // response time is no sign of overload, so requests are hedged earlier and limited per member.
+  EtcdStore(EventLoop& loop, std::vector<HostAddress> member_addresses, std::optional<TlsClient> tls,
+            bool is_distant = false);
 
   void ExecuteTransaction(MetadataTransaction transaction, Callback callback) override;
   void ExecuteBatch(std::vector<MetadataTransaction> transactions, BatchCallback callback) override;
@@ -36,9 +38,12 @@ class EtcdStore final : public BatchMetadataStore {
   void SendToMember(size_t member_index, HttpRequest request, bool is_read_only, TimeDelta timeout,
                     HttpClient::Callback callback);
   void AvoidMember(size_t member_index);
+  // The attempts that a silent member of a distant etcd holds must not block those at the others.
+  size_t GetLimiterGroup(size_t member_index) const { return is_distant_ ? member_index : 0; }
 
   EventLoop& loop_;
   const std::vector<HostAddress> member_addresses_;
+  const bool is_distant_;
   size_t member_index_;
   size_t hedge_count_ = 0;  // The running attempts that began while another of their request was running.
   bool is_idle_ = false;

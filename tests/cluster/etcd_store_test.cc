@@ -204,6 +204,36 @@ TEST_F(EtcdStoreTest, SendsFewExtraAttemptsWhileAllMembersAreSlow) {
   EXPECT_LE(relay.held_call_count, kReadCount + 2) << "without a limit, each read has four attempts";
 }
 
+TEST_F(EtcdStoreTest, SilentMemberOfADistantEtcdBlocksNoReadOfAnother) {
+  std::deque<StalledMember> relays;
+  for (int index = 0; index < 2; ++index)
+    relays.emplace_back(loop, layout.etcd_client_addresses.at(index), tls).request_delay = 200ms;
+  EtcdStore distant_store(loop, {relays[0].GetAddress(), relays[1].GetAddress()}, std::nullopt,
+                          /*is_distant=*/true);
+  const auto count_successful_reads = [&](int read_count) {
+    int success_count = 0;
+    int response_count = 0;
+    for (int index = 0; index < read_count; ++index) {
+      distant_store.ExecuteTransaction({.reads = {{"key"}}}, [&](const Result<MetadataResponse>& response) {
+        ++response_count;
+        if (response) ++success_count;
+      });
+    }
+    EXPECT_TRUE(loop.RunUntil([&] { return response_count == read_count; }, kTimeout));
+    return success_count;
+  };
+  WriteWithRetries({"key", "value"});
+  // The store learns the response time, and then permits two reads at once.
+  for (int index = 0; index < 9; ++index) count_successful_reads(1);
+  const int previous_count = relays[0].relayed_call_count;
+  count_successful_reads(1);
+  relays[relays[0].relayed_call_count > previous_count ? 0 : 1].is_disk_stalled = true;
+  int success_count = count_successful_reads(2);
+  // The silent member holds both attempts for 7 s, which outlasts these reads.
+  for (int index = 0; index < 4; ++index) success_count += count_successful_reads(1);
+  EXPECT_GT(success_count, 0);
+}
+
 TEST_F(EtcdStoreTest, ConnectionOutlivesTheTimeoutOfItsRequest) {
   HttpClient client(loop, {}, tls, HttpClient::Protocol::kGrpc);
   // Returns whether a request to a stopped member was sent, once the member has continued and answered.

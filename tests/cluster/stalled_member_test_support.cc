@@ -66,6 +66,12 @@ class StalledMember::Connection {
     owner_.watch_count += is_watch;
     if (is_watch || owner_.is_disk_stalled) return void(++owner_.held_call_count);
     request_.body.erase(0, FrameGrpcMessage("").size());
+    ++owner_.relayed_call_count;
+    owner_.loop_.ScheduleTask(owner_.loop_.GetNow() + owner_.request_delay,
+                              guard_.Bind([this, stream_id] { ForwardRequest(stream_id); }));
+  }
+
+  void ForwardRequest(int32_t stream_id) {
     owner_.client_.SendRequest(owner_.member_, request_, 1s,
                                [this, stream_id](const Result<HttpResponse>& response, bool) {
                                  response_ = response ? *response : HttpResponse{.status = 503};
@@ -98,6 +104,7 @@ class StalledMember::Connection {
   nghttp2_session* session_ = nullptr;
   HttpRequest request_;
   HttpResponse response_;
+  CallbackGuard guard_;
 };
 
 StalledMember::StalledMember(EventLoop& loop, const SocketAddress& member, std::optional<TlsClient> tls)

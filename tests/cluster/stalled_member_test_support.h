@@ -16,6 +16,8 @@ class StalledMember {
 
   // While set, it answers no call.
   bool is_disk_stalled = false;
+  TimeDelta request_delay{};
+  int relayed_call_count = 0;
   int watch_count = 0;
   int held_call_count = 0;
 
