@@ -75,6 +75,7 @@
 - [LATE-3: after a rolling upgrade, a lost cell never returned](cells/late_3_old_monitors_truncate_table.md)
 - [ADMIN-9: `retire-lost` lost usage that had long been final](cells/admin_9_usage_of_lost_cell.md)
 - [CELL-12: a move back to a region extended that region's recovery](cells/cell_12_return_extends_recovery.md)
+- [AFTER-5: a healthy cell stopped when its partner and one member of a distant directory went silent (partly fixed)](cells/after_5_silent_directory_member.md)
 
 ## Clients
 

@@ -74,6 +74,8 @@ A is in commit 71d9fd6a: `ClientConnection::Relocate` takes it unless `is_urgent
 - **Clients should make room for starving encoders.** On eight contended cores that sent all 270 away, although they took a fifth of the time. With other machines short of cores too, the moves cascaded:
   588 late resumes in one run, against 65 in the next run of 0.3.0. Only the packet path's demand now moves clients at once.
 - **Timers run in time.** On a real saturated node the assignment waited up to 300 ms behind other timers. It is urgent now.
+- **A session that only waits for its queued speech is harmless.** Its subscriptions followed the senders that had moved, and asked each for a second keyframe, which takes a phone 0.6 s.
+  The p99 rose from 1.2 to 1.5 s, and four of sixteen runs had resumes over 3 s. Such a session now has an empty view.
 - **A room's handover is as safe as in a drain.** A model tester found [two](../bugs/rooms/reloc_1_relocation_without_etcd.md) [ways](../bugs/rooms/reloc_3_previous_node_answers_481.md) in which it was not.
 
 ## Twelve machines

@@ -572,8 +572,15 @@ void ClientConnection::Close() {
   move_follower_.reset();
   // On a slow node, the end of the signalling connection overtakes the speech in the media socket's queue.
   const TimeDelta queue_delay = is_moving_ && session_ ? session_->GetAudioQueueDelay() : 0us;
+  const bool has_queued_speech = queue_delay > kMaxQueueDelay;
+  const bool was_closing = IsClosing();
   close_timer_.StartNoLaterThan(host_.context.scheduler.GetNow() +
-                                (queue_delay > kMaxQueueDelay ? queue_delay + kQueueDrainMargin : 0us));
+                                (has_queued_speech ? queue_delay + kQueueDrainMargin : 0us));
+  if (!has_queued_speech || was_closing) return;
+  // Its subscriptions would follow the senders that have moved, and ask each for another keyframe.
+  session_->GetEgress().SetView({.layout = ViewLayout::kManual});
+  load_registration_ = {};
+  weight_ = 0;
 }
 
 }  // namespace ronde

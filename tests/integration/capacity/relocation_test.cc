@@ -125,6 +125,15 @@ events = [{ at_s = 8, for_s = 3, action = "slow_node", target = "most_participan
   EXPECT_EQ(CountArrivalsOnSlowNodes(), 0);
 }
 
+TEST_F(RelocationTest, PreviousNodeAsksAMovedPhoneForNoSecondKeyframe) {
+  Simulate("{ count = 40, members = { browser = 3, phone = 2 }",
+           R"({ at_s = 14, action = "slow_node", target = "most_participants", factor = 24 })",
+           /*duration_s=*/20);
+  ExpectAllServed();
+  // In simulated time. A second keyframe adds about 400 ms.
+  EXPECT_LT(GetFigure("/resume_ms/max"), 1300);
+}
+
 TEST_F(RelocationTest, LargeCallMovesInParts) {
   Simulate("{ count = 1, members = { browser = 110 }, senders = { browser = 6 }",
            R"({ at_s = 14, action = "slow_node", target = "most_participants", factor = 20 })");
