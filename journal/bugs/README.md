@@ -59,6 +59,7 @@
 - [DATA-1: a repeated server message was delivered twice after a resume](calls/data_1_repeated_server_message.md)
 - [EVENT-1: the write budget of a call limited the joins of a large event](calls/event_1_write_budget_limits_large_events.md)
 - [OPEN-13: a confirmed data message misses a recipient who reconnects (partly fixed)](calls/open_13_data_during_reconnect.md)
+- [LAST-1: a short outage after a takeover ends a live stream (open)](calls/last_1_short_outage_ends_stream.md)
 
 ## Cells
 

@@ -78,6 +78,35 @@ A is in commit 71d9fd6a: `ClientConnection::Relocate` takes it unless `is_urgent
   The p99 rose from 1.2 to 1.5 s, and four of sixteen runs had resumes over 3 s. Such a session now has an empty view.
 - **A room's handover is as safe as in a drain.** A model tester found [two](../bugs/rooms/reloc_1_relocation_without_etcd.md) [ways](../bugs/rooms/reloc_3_previous_node_answers_481.md) in which it was not.
 
+## One machine
+
+**Simulated**, commit a106983f, seeds 1 to 8. No run had a violation or a false failover.
+
+| Load | Resume p99, ms | Longest, ms | Served from 5 s after the loss |
+|---|---|---|---|
+| Plain | 1,109 to 1,202 | 1,177 to 1,412 | 100% in all |
+| `--load 1.45` | 1,181 to 1,417 | 1,368 to 2,169 | 100% in seven, and 99.2% with seed 8 |
+
+Seed 8 served 100% until [the fix of PLAN-1](event_refusals.md) let the cluster admit more of its burst: it refuses 147 clients instead of 315.
+
+**Real processes** on 32 AMD EPYC cores, alternating with 0.3.0. The host withheld 20 and 10 CPU-seconds from the first and third rounds of a106983f, and under 2 from the other rows.
+
+| Build and workload | Resume p99, ms | Longest, ms | Served from 5 s after the loss |
+|---|---|---|---|
+| 0.3.0 | 27,900 in all three | 27,900 | 80%, 81%, 78% |
+| a106983f | 6,029; 2,810; 1,615 | 6,315; 2,962; 1,844 | **37%**, 93%, 88% |
+| The same, killing that node instead | 824; 1,675; 1,720 | 977; 1,844; 1,759 | 74%, 58%, 82% |
+| The same with the slow node, and six recordings instead of twelve | 2,150; 1,318; 1,314 | 2,555; 1,546; 1,511 | 88%, 97%, 84% |
+| a17c017e, in an earlier series | 2,941; 2,030; 2,263 | 3,131; 3,052; 3,249 | 86%, 99%, 94% |
+
+**So the goal is missed on real processes.** Five of these cores cannot carry this load: even the limit, killing the slow node, serves only 58 to 82%. But with half of the recordings the targets should have had room, and 112 to 300 clients
+were still shed. That was not traced. A guess: a reservation counts the packet path without its cost per iteration, so it overfills a core that the encoders share. In the run with 37%, relocation did worse than 0.3.0.
+On a Xeon whose packet path costs about half as much, earlier builds served 99.9 to 100% with a p99 of 1.4 to 1.6 s, in all but one run, whose load generator was saturated.
+Each run with twelve recordings violated `budget`. Each with six had one or two `recording` violations. The first of each is a handover without a gap marker, which the checker accepts only from a node with a declared fault.
+
+`planned_zone_loss.toml --load 1.14` has 781 participants, slightly more than `ronde plan` puts on its six nodes. Both 0.3.0 and a17c017e served 100% in three alternating runs, without a violation or any shedding.
+So that needed no change.
+
 ## Twelve machines
 
 `peak_machines.toml --scale 0.6`: 1,884 participants on twelve nodes of 8 cores (AMD EPYC), with twelve load generators and five control hosts, through tunnels at MTU 1500. At 35 s, four nodes, their watchdogs
