@@ -59,9 +59,7 @@ bool IsPromptRejoin(const ControllerContext& context, const CallRecord& record,
   } else {
     const PresenceTracker::Presence state = presence.GetPresence(session->id);
     if (!state.loss_time) return true;
-    // An outage before the takeover can have had any length.
-    const bool is_takeover_prompt = presence.GetTakeoverTime() - context.availability_time >= kRejoinTimeout;
-    loss_time = state.is_inherited && !(is_redial && is_takeover_prompt)
+    loss_time = state.is_inherited && !(is_redial && presence.IsTakeoverPrompt())
                     ? record.head.presence_time
                     : presence.ToWallTime(*state.loss_time);
   }

@@ -29,11 +29,17 @@ Timestamp PresenceTracker::ToPastTimestamp(WallTime time) const {
   return context_.scheduler.GetNow() - std::max(context_.scheduler.GetWallTime() - time, TimeDelta());
 }
 
+bool PresenceTracker::IsTakeoverPrompt() const {
+  return takeover_time_ - takeover_availability_time_ >= kRejoinTimeout;
+}
+
 void PresenceTracker::HandleRecord(const CallRecord& record, const CallChanges* changes) {
   const Timestamp now = context_.scheduler.GetNow();
   // A call that had no head was inherited from a lost cell, and its edges could not report before.
-  if (std::exchange(is_head_absent_, record.head.sequence == 0) && changes == nullptr)
+  if (std::exchange(is_head_absent_, record.head.sequence == 0) && changes == nullptr) {
     listening_start_time_ = takeover_time_ = now;
+    takeover_availability_time_ = context_.availability_time;
+  }
   if (changes != nullptr) {
     for (const auto& [participant_id, session] : changes->sessions) {
       if (session) {

@@ -54,6 +54,10 @@ class PresenceTracker {
   bool HasListenedFor(TimeDelta duration) const;
   // When this node began to control the call.
   Timestamp GetTakeoverTime() const { return takeover_time_; }
+  // `ControllerContext::availability_time` at the takeover. A later outage says nothing about its delay.
+  Timestamp GetTakeoverAvailabilityTime() const { return takeover_availability_time_; }
+  // False if the takeover followed an outage, which can have had any length.
+  bool IsTakeoverPrompt() const;
   const RefusedJoins& GetRefusedJoins() const { return refused_joins_; }
   // Appends a ResumeSession without its verdict.
   void ListDueCommands(const CallRecord& record, std::vector<CallCommand>& commands) const;
@@ -85,6 +89,7 @@ class PresenceTracker {
   Timestamp listening_start_time_ = context_.scheduler.GetNow();
   Timestamp maintenance_time_ = listening_start_time_;
   Timestamp takeover_time_ = listening_start_time_;
+  Timestamp takeover_availability_time_ = context_.availability_time;
   bool is_head_absent_ = false;
 };
 

@@ -34,9 +34,9 @@ MeetingVerdict::Streams StreamedMeeting::JudgeEntry(const CallRecord& record,
   if (!meeting || !meeting_presence_.FindAbsence(record, *meeting)) return Verdict::kContinue;
   const std::optional<TimeDelta> rejoin_extension =
       meeting_presence_.FindRejoinExtension(record, *meeting, identity);
-  // The takeover was prompt, unless it follows an outage, which can have had any length.
-  if (rejoin_extension && (presence_.GetTakeoverTime() - context_.availability_time >= kRejoinTimeout ||
-                           presence_.ToWallTime(context_.availability_time) <= meeting->start_time))
+  if (rejoin_extension &&
+      (presence_.IsTakeoverPrompt() ||
+       presence_.ToWallTime(presence_.GetTakeoverAvailabilityTime()) <= meeting->start_time))
     meeting->inherited_time = presence_.ToWallTime(presence_.GetTakeoverTime());
   const TimeDelta extension =
       rejoin_extension ? *rejoin_extension : meeting_presence_.GetLeaverExtension(record, *meeting, identity);

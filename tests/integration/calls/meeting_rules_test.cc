@@ -116,6 +116,19 @@ TEST_F(MeetingRulesTest, ReloadAfterAFailoverContinuesTheMeeting) {
   ExpectRecordedAndStreamed(StartJoining("alice", edge_index_));
 }
 
+TEST_F(MeetingRulesTest, OutageAfterAPromptTakeoverDoesNotEndTheStream) {
+  Join("alice", controller_index_);
+  StartRecordingAndStream();
+  world_.RunFor(15s);
+  cluster_.KillNode(controller_index_);
+  world_.RunFor(2s);
+  world_.GetMetadataService().SetAvailable(false);
+  world_.RunFor(5s);
+  world_.GetMetadataService().SetAvailable(true);
+  world_.RunFor(500ms);
+  ExpectRecordedAndStreamed(StartJoining("alice", edge_index_));
+}
+
 TEST_F(MeetingRulesTest, GuestWhoWasSentBackProlongsNothing) {
   ScriptedParticipant& host = Join("host", edge_index_);
   Join("guest", edge_index_);
