@@ -4,6 +4,7 @@
 
 #include "call/protocol/pin_identity.h"
 #include "server/upgrade/event_migration.h"
+#include "server/upgrade/stop_correction.h"
 
 // See base/io/task.h for why no temporary is part of a co_await expression.
 namespace ronde {
@@ -47,21 +48,23 @@ std::optional<WallTime> FindWaitingTime(const RecordingRecord& record) {
 }
 
 // Returns the end of the last saved activity, or the start of the meeting.
-Task<WallTime> FindLastActivityTime(MigrationContext& context, StoredRecording stored) {
-  WallTime time = stored.record.meeting_time.value_or(stored.record.start_time);
+Task<RecordingService::LastActivity> FindLastActivity(MigrationContext& context, StoredRecording stored) {
+  RecordingService::LastActivity result{stored.record.meeting_time.value_or(stored.record.start_time), true};
   const Timestamp deadline = context.scheduler.GetNow() + kRecoveryTimeout;
   while (context.scheduler.GetNow() < deadline) {
     const auto activity = co_await context.recording_service.FindLastActivityTime(stored.id);
-    if (activity) time = std::max(time, activity->time);
-    if (activity && !activity->is_lower_bound) break;
+    if (activity) result = {std::max(result.time, activity->time), activity->is_lower_bound};
+    if (!result.is_lower_bound) break;
     co_await SleepFor(context.scheduler, kRecoveryPollInterval);
   }
-  co_return std::min(time, context.scheduler.GetWallTime());
+  result.time = std::min(result.time, context.scheduler.GetWallTime());
+  co_return result;
 }
 
-// `stored` is active. Returns false if it is unchanged, and stays in the call's state.
+// `stored` is active. Returns false if it is unchanged, and stays in the call's state. Adds to
+// `writes` what must be stored with it.
 Task<bool> ConvertRecording(MigrationContext& context, CallEdit& edit, StoredRecording& stored,
-                            std::optional<WallTime> call_end_time) {
+                            std::optional<WallTime> call_end_time, std::vector<MetadataWrite>& writes) {
   RecordingRecord& record = stored.record;
   CallHead& head = edit.changes.head;
   const std::optional<WallTime> waiting_time = FindWaitingTime(record);
@@ -84,11 +87,12 @@ Task<bool> ConvertRecording(MigrationContext& context, CallEdit& edit, StoredRec
   } else if (const std::optional<PendingStop> stop = record.pending_stop) {
     record.SetStopTime(stop->empty_time, stop->reason);
   } else {
-    const WallTime time = co_await FindLastActivityTime(context, stored);
+    const RecordingService::LastActivity activity = co_await FindLastActivity(context, stored);
+    if (activity.is_lower_bound) writes.push_back(CreateStopCorrectionWrite(stored.id));
     // The recovery has changed the record.
     const Result<StoredRecording> current = co_await context.recording.catalog.ReadRecording(stored.id);
     if (current) stored = *current;
-    record.SetStopTime(time, StopReason::kParticipantsLost);
+    record.SetStopTime(activity.time, StopReason::kParticipantsLost);
   }
   if (record.stop_time) {
     head.recording.reset();
@@ -165,7 +169,8 @@ Task<Result<bool>> TryMigrateCall(MigrationContext& context, CallId call_id) {
     if (!stored) spdlog::error("event=upgrade_recording_unreadable error={:?}", stored.GetError().message);
     if (stored && is_from_backup) has_event = AnnounceRestoredStop(context, *edit, *stored);
     bool has_changed = stored && !is_from_backup && !stored->record.stop_time;
-    if (has_changed) has_changed = co_await ConvertRecording(context, *edit, *stored, call_end_time);
+    if (has_changed)
+      has_changed = co_await ConvertRecording(context, *edit, *stored, call_end_time, cleanup.writes);
     if (has_changed) changed = *std::move(stored);
   }
   if (cleanup.writes.empty() && !changed) co_return true;

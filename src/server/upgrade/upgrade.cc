@@ -6,6 +6,7 @@
 #include "cluster/membership/known_node.h"
 #include "server/upgrade/call_migration.h"
 #include "server/upgrade/event_migration.h"
+#include "server/upgrade/stop_correction.h"
 
 // See base/io/task.h for why no temporary is part of a co_await expression.
 namespace ronde {
@@ -239,6 +240,7 @@ Upgrade::Upgrade(const RecordingEnvironment& environment, bool has_webhooks,
 void Upgrade::MigrateRemainingFiles(RecordingService& recording_service) {
   MigrationContext& context = late_context_.emplace(CreateContext(recording_service));
   tasks_.AddTask(MigrateLateDisk(context, needs_cleanup_));
+  if (needs_cleanup_) tasks_.AddTask(CorrectStopTimes(context));
   query_handler_ = environment_.messenger.RegisterHandler<UpgradeStepQuery>(
       [this, &context](const MessageSender&, const UpgradeStepQuery&) {
         if (!std::exchange(has_answered_query_, true)) tasks_.AddTask(PublishStepCount(context, 2));

@@ -229,6 +229,25 @@ TEST_F(UpgradeTest, LateNodeStopsTheRecordingOfAMeetingThatOnlyItKnows) {
   EXPECT_EQ(stranger.FindLastMessage("call").at("recording"), false);
 }
 
+TEST_F(UpgradeTest, LateReplicasMoveTheStopToTheLastSavedActivity) {
+  const std::string target = "/v1/recordings/running-1a3186bb67058780";
+  const auto has_segments = [&](int index) {
+    return std::ranges::any_of(disks_[index],
+                               [](const auto& file) { return file.first.starts_with("running-"); });
+  };
+  for (int index = 0; index < kNodeCount; ++index) {
+    if (!has_segments(index)) StartNodes({index});
+  }
+  world_.RunFor(60s);
+  ASSERT_THAT(world_.GetMetadataService().ReadRange({"active-recordings/", true}), IsEmpty());
+  for (int index = 0; index < kNodeCount; ++index) {
+    if (has_segments(index)) StartNodes({index});
+  }
+  world_.RunFor(20s);
+  EXPECT_EQ(DescribeRecording(target), R"("stopped" "incomplete" "participants_lost" 1800001033507350 12)");
+  EXPECT_THAT(world_.GetMetadataService().ReadRange({"/ronde/upgrade/stops/", true}), IsEmpty());
+}
+
 TEST_F(UpgradeTest, EventsOfALateNodeFollowTheMeetingInProgress) {
   RemoveOtherCopies(".events");
   StartNodes({0, 2, 3, 4});
