@@ -63,6 +63,29 @@ void AddCellFields(json::object& object, const CellRecord& cell) {
   object["region"] = cell.region;
 }
 
+// Returns the cell that has the `nodes` of a restore, or null if no cell has any. The route refuses a body
+// that is malformed.
+Result<const CellRecord*> FindRestoredCell(const CellTable& table, const Result<json::object>& body) {
+  const json::value* nodes = body ? body->if_contains("nodes") : nullptr;
+  const CellRecord* result = nullptr;
+  if (nodes == nullptr || !nodes->is_array()) return result;
+  for (const json::value& element : nodes->get_array()) {
+    json::error_code error;
+    const NodeId node_id{element.to_number<uint32_t>(error)};
+    const CellRecord* cell = error ? nullptr : table.FindCellOfNode(node_id);
+    if (cell == nullptr) continue;
+    if (result != nullptr && result != cell) {
+      return Error{
+          ErrorCode::kInvalidArgument,
+          fmt::format(R"(the field "nodes" has nodes of cell={} and cell={}: restore each cell with )"
+                      "its own request",
+                      result->name, cell->name)};
+    }
+    result = cell;
+  }
+  return result;
+}
+
 bool IsUnknown(const Result<HttpResponse>& response) { return !response || response->status >= 503; }
 
 }  // namespace
@@ -96,6 +119,7 @@ CellRouter::Response CellRouter::RouteRequest(std::string_view route, HttpReques
   if (route == "GET /v1/cluster") return RunInAllCells(std::move(original), nullptr, 0);
   if (route == "GET /v1/usage") return GetUsage(std::move(original), request);
   if (route == "POST /v1/calls") return CreateCall(std::move(original), request);
+  if (route == "POST /v1/cluster/restore") return RestoreCell(std::move(original), request);
   if (route == "POST /v1/recordings")
     return RunAtHome(std::move(original), FindTextField(request.ParseJsonBody(), "call_id"),
                      {.may_create = true});
@@ -185,6 +209,18 @@ CellRouter::Response CellRouter::CreateCall(HttpRequest original, ApiRequest req
   }
   original.body = json::serialize(*body);
   co_return co_await RunAtHome(original, call_id, home_request);
+}
+
+CellRouter::Response CellRouter::RestoreCell(HttpRequest original, ApiRequest request) {
+  const CellTable& table = context_.GetTable();
+  const Result<const CellRecord*> cell = FindRestoredCell(table, request.ParseJsonBody());
+  if (!cell) co_return cell.GetError();
+  const CellRecord target = *cell != nullptr ? **cell : table.GetSelf();
+  if (target.state == CellState::kRetired && target.id != table.GetSelf().id) {
+    co_return Error{ErrorCode::kConflict,
+                    fmt::format(R"(the field "nodes" names cell={}, which is retired)", target.name)};
+  }
+  co_return co_await forwarder_.RunInCell(target.id, original);
 }
 
 // An active recording is in its call's home, and so is the one that continues a recording of a lost cell.

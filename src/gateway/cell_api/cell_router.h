@@ -22,6 +22,7 @@ class CellRouter {
   Response RunAtHome(HttpRequest original, CallId call_id, HomeRequest request);
   Response StopRecording(HttpRequest original, std::string id);
   Response CreateCall(HttpRequest original, ApiRequest request);
+  Response RestoreCell(HttpRequest original, ApiRequest request);
   // Returns the answer of the cell that has `id`. The others find nothing, and so change nothing.
   Response SearchCells(HttpRequest original, std::string id);
   Response GetUsage(HttpRequest original, ApiRequest request);
