@@ -97,13 +97,21 @@ const std::map<std::string, RotationStep>& GetRotationSteps() {
 }
 
 Result<int> RotateKeyFile(const RotationOptions& options) {
-  return EditKeyFile(options.path, [&](ClusterKeys& keys) -> Status {
+  const RotationStep step = GetRotationSteps().at(options.step_name);
+  const Result<int> exit_code = EditKeyFile(options.path, [&](ClusterKeys& keys) -> Status {
     for (const std::string& name : options.key_names) {
-      if (Status status = RotateKey(keys, name, GetRotationSteps().at(options.step_name)); !status)
-        return status;
+      if (Status status = RotateKey(keys, name, step); !status) return status;
     }
     return kOk;
   });
+  if (exit_code && step == RotationStep::kActivate &&
+      std::ranges::count(options.key_names, "token_key") > 0) {
+    fmt::print(
+        stderr,
+        "The step \"retire\" will revoke the earlier tokens, playback links, SIP credentials and PINs. "
+        "Keep a short PIN with \"ronde sip confirm --pin PIN --call CALL_ID\" before that.\n");
+  }
+  return exit_code;
 }
 
 void AddRotateKeysSubcommand(CLI::App& config) {

@@ -274,13 +274,17 @@ void ShortPinStore::ConfirmPin(std::string_view pin, const CallId& call_id,
     if (!stored) return callback(stored.GetError());
     if (stored->record.call_id != call_id)
       return callback(Error{ErrorCode::kConflict, fmt::format("the PIN is not one of call_id={}", call_id)});
-    if (!stored->is_suspended) return callback(IssuedPin{pin, stored->record.expiry_time});
     const MetadataEntry& entry = stored->entry;
+    const std::string current_key = ComputeKey(pin, token_key_.GetCurrentKey());
+    if (!stored->is_suspended && entry.key == current_key)
+      return callback(IssuedPin{pin, stored->record.expiry_time});
+    MetadataTransaction transaction{{{entry.key, entry.revision}}, {{entry.key, entry.value}}};
+    // Both keys stay, since the nodes do not take a rotation's steps at the same time.
+    if (entry.key != current_key) transaction.writes.push_back({current_key, entry.value});
     // The second read shows the result, which is a revocation if that came first.
-    CommitWrites({.conditions = {{entry.key, entry.revision}}, .writes = {{entry.key, entry.value}}},
-                 [=, this](const Status& status) {
-                   status ? ConfirmPin(pin, call_id, callback, tenant) : callback(status.GetError());
-                 });
+    CommitWrites(std::move(transaction), [=, this](const Status& status) {
+      status ? ConfirmPin(pin, call_id, callback, tenant) : callback(status.GetError());
+    });
   };
   metadata_store_.ExecuteTransaction({.reads = ListPinReads(ListPinKeys(pin))}, guard_.Bind(confirm));
 }

@@ -44,7 +44,7 @@ struct IssuedPin {
 
 // The PINs that a caller enters at the entry screen. Each is too short to carry its call, so it is a key of
 // the metadata store. The key is a MAC under the token key: the store shows no PIN, and a rotation revokes
-// all.
+// those that `ConfirmPin` has not stored under the new key.
 class ShortPinStore {
  public:
   // A PIN that was last written before `min_revision` is suspended: it admits nobody until it is confirmed.

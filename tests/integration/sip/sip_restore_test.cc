@@ -104,6 +104,22 @@ TEST_F(SipRestoreTest, RevokesLongPinsUntilTheKeyIsRotated) {
   EXPECT_EQ(dial(keys.token_key).status, 200);
 }
 
+TEST_F(SipRestoreTest, ConfirmationKeepsAShortPinAcrossAKeyRotation) {
+  const std::array pins = {IssuePin("kept"), IssuePin("revoked"), IssuePin("unconfirmed")};
+  ClusterKeys keys = cluster_.GetEndpoints().keys;
+  keys.overlapping_keys["previous_token_key"] = std::exchange(keys.token_key, std::string(32, 'n'));
+  cluster_.ReplaceKeys(keys);
+  ConfirmPin(pins[0], "kept");
+  ConfirmPin(pins[1], "revoked");
+  RequestJson("DELETE", "/v1/sip/pins/" + pins[1]);
+  ExpectAdmission(pins[1], "revoked", false);
+  keys.overlapping_keys.clear();
+  cluster_.ReplaceKeys(keys);
+  ExpectAdmission(pins[0], "kept", true);
+  ExpectAdmission(pins[1], "revoked", false);
+  ExpectAdmission(pins[2], "unconfirmed", false);
+}
+
 TEST_F(SipRestoreTest, RevokesEarlierDigestCredentials) {
   const auto issue_credentials = [&] {
     const boost::json::value response =
