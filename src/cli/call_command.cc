@@ -37,12 +37,14 @@ struct JoinOptions {
 // The participants of one command.
 class DemoCall {
  public:
-  DemoCall(const JoinOptions& options, std::string token_key, const std::vector<SocketAddress>& servers)
+  DemoCall(const JoinOptions& options, std::string token_key, const ServerList& servers)
       : options_(options),
         token_key_(std::move(token_key)),
         network_(CreateClientNetwork(
-            loop_, counters_, servers.front().IsIpv4() ? SocketAddress::FromIpv4(0, 0) : SocketAddress())),
-        environment_{loop_, *network_, worker_pool_, dtls_context_, counters_, servers} {}
+            loop_, counters_,
+            servers.addresses.front().IsIpv4() ? SocketAddress::FromIpv4(0, 0) : SocketAddress(),
+            servers.tls)),
+        environment_{loop_, *network_, worker_pool_, dtls_context_, counters_, servers.addresses} {}
 
   Result<int> RunUntilStopped() {
     std::shared_ptr<const std::vector<ImagePointer>> clip;
@@ -138,12 +140,7 @@ Result<int> JoinCall(const JoinOptions& options) {
   if (!keys) return keys.GetError();
   const Result<ServerList> servers = options.client.LoadServers();
   if (!servers) return servers.GetError();
-  if (servers->tls) {
-    return Error{
-        ErrorCode::kInvalidArgument,
-        "generated participants cannot use HTTPS: run this on a node, with its http_address as --server"};
-  }
-  return DemoCall(options, keys->token_key, servers->addresses).RunUntilStopped();
+  return DemoCall(options, keys->token_key, *servers).RunUntilStopped();
 }
 
 }  // namespace

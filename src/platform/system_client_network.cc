@@ -14,7 +14,8 @@ class SystemClientNetwork final : public ClientNetwork {
       : loop_(loop),
         counters_(counters),
         local_address_(local_address),
-        http_client_(loop, {}, std::move(http_tls)) {}
+        http_tls_(std::move(http_tls)),
+        http_client_(loop, {}, http_tls_) {}
 
   Result<std::unique_ptr<DatagramSocket>> CreateDatagramSocket() override {
     return CreateUdpSocket(loop_, counters_, local_address_,
@@ -23,7 +24,8 @@ class SystemClientNetwork final : public ClientNetwork {
 
   void ConnectWebSocket(const SocketAddress& server, std::string target, TimeDelta timeout,
                         WebSocketCallback callback) override {
-    ronde::ConnectWebSocket(loop_, server, std::move(target), timeout, guard_.Bind(std::move(callback)));
+    ronde::ConnectWebSocket(loop_, server, std::move(target), timeout, guard_.Bind(std::move(callback)),
+                            http_tls_);
   }
 
   void SendHttpRequest(const SocketAddress& server, HttpRequest request, TimeDelta timeout,
@@ -38,6 +40,7 @@ class SystemClientNetwork final : public ClientNetwork {
   EventLoop& loop_;
   Counters& counters_;
   const SocketAddress local_address_;
+  const std::optional<TlsClient> http_tls_;
   HttpClient http_client_;
   CallbackGuard guard_;
 };

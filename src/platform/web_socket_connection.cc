@@ -45,16 +45,21 @@ class Connection : public std::enable_shared_from_this<Connection> {
                          beast::bind_front_handler(&Connection::FinishHandshake, shared_from_this()));
   }
 
-  void Connect(const SocketAddress& server, std::string target, TimeDelta timeout) {
+  void Connect(const SocketAddress& server, std::string target, TimeDelta timeout,
+               std::optional<TlsClient> tls) {
     server_ = server;
+    tls_ = std::move(tls);
     GetTcpStream().expires_after(timeout);
     GetTcpStream().async_connect(
         ToTcpEndpoint(server),
         [self = shared_from_this(), target = std::move(target)](beast::error_code error) {
           if (!error) self->GetTcpStream().socket().set_option(boost::asio::ip::tcp::no_delay(true), error);
-          if (error) return self->FinishHandshake(error);
-          self->stream_.async_handshake(self->server_.ToString(), target,
-                                        beast::bind_front_handler(&Connection::FinishHandshake, self));
+          if (error || !self->tls_) return self->SendHandshake(target, error);
+          const std::string& host_name = self->tls_->host_name;
+          self->stream_.next_layer().ConnectTls(
+              *self->tls_->context,
+              host_name.empty() ? ToTcpEndpoint(self->server_).address().to_string() : host_name,
+              [self, target](beast::error_code tls_error) { self->SendHandshake(target, tls_error); });
         });
   }
 
@@ -75,6 +80,15 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   beast::tcp_stream& GetTcpStream() { return beast::get_lowest_layer(stream_); }
   void FinishHandshake(beast::error_code error);
+
+  void SendHandshake(const std::string& target, beast::error_code error) {
+    if (error) return FinishHandshake(error);
+    const std::string host = tls_ && !tls_->host_name.empty()
+                                 ? tls_->host_name + ":" + std::to_string(server_.port)
+                                 : server_.ToString();
+    stream_.async_handshake(host, target,
+                            beast::bind_front_handler(&Connection::FinishHandshake, shared_from_this()));
+  }
 
   // The kernel also receives while the process is paused.
   std::chrono::steady_clock::time_point GetLastArrivalTime() {
@@ -135,6 +149,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   }
 
   EventLoop& loop_;
+  std::optional<TlsClient> tls_;  // Outlives `stream_`.
   beast::websocket::stream<NetworkStream> stream_;
   WebSocketCallback on_open_;
   SocketAddress server_;
@@ -209,12 +224,12 @@ void AcceptWebSocket(EventLoop& loop, NetworkStream stream,
 }
 
 void ConnectWebSocket(EventLoop& loop, const SocketAddress& server, std::string target, TimeDelta timeout,
-                      WebSocketCallback callback) {
+                      WebSocketCallback callback, std::optional<TlsClient> tls) {
   boost::asio::io_context& context = loop.GetNetworkThread().GetContext();
   boost::asio::post(context, [&loop, &context, server, target = std::move(target), timeout,
-                              callback = std::move(callback)]() mutable {
+                              callback = std::move(callback), tls = std::move(tls)]() mutable {
     std::make_shared<Connection>(loop, NetworkStream(beast::tcp_stream(context)), std::move(callback))
-        ->Connect(server, std::move(target), timeout);
+        ->Connect(server, std::move(target), timeout, std::move(tls));
   });
 }
 

@@ -8,6 +8,7 @@
 #include "base/io/http.h"
 #include "platform/event_loop.h"
 #include "platform/network_stream.h"
+#include "platform/tls_client.h"
 
 namespace ronde {
 
@@ -19,8 +20,8 @@ void AcceptWebSocket(EventLoop& loop, NetworkStream stream,
                      const boost::beast::http::request<boost::beast::http::string_body>& request,
                      WebSocketCallback callback);
 
-// Called on the loop's thread.
+// Called on the loop's thread. Without `tls`, the connection is not encrypted.
 void ConnectWebSocket(EventLoop& loop, const SocketAddress& server, std::string target, TimeDelta timeout,
-                      WebSocketCallback callback);
+                      WebSocketCallback callback, std::optional<TlsClient> tls = {});
 
 }  // namespace ronde

@@ -213,6 +213,10 @@ TEST_F(LocalClusterTest, CommandsSendTheApiKeyOnlyToATrustedCertificate) {
   EXPECT_THAT(list_nodes("HTTPS://127.0.0.1:" + port + "/", tls_directory / "ca.pem"), HasSubstr("zone-0"));
   EXPECT_THAT(list_nodes("https://127.0.0.1:" + port, ""), HasSubstr("certificate verify failed"));
   EXPECT_THAT(list_nodes("https://127.0.0.1/path", ""), HasSubstr("must have the form"));
+  EXPECT_THAT(RunCommand({"call", "join", "--publish-demo", "--count=1", "--duration=1", "--server",
+                          "https://127.0.0.1:" + port, "--ca-file", tls_directory / "ca.pem", "--key-file",
+                          directory.GetPath() / "keys.toml"}),
+              HasSubstr("Joined the call"));
 }
 
 TEST_F(LocalClusterTest, MigratesEtcdDataThatWasCreatedWithoutTls) {
