@@ -13,7 +13,7 @@ install(FILES ${RONDE_LIBAVCODEC_PREFIX}/COPYING.LGPLv2.1 DESTINATION lib/ronde 
 install(DIRECTORY ../workloads DESTINATION share/ronde COMPONENT program)
 install(FILES alerts.yml DESTINATION share/ronde COMPONENT program)
 # The manual keeps the repository's layout, so that its links hold.
-install(DIRECTORY ../docs ../journal DESTINATION share/doc/ronde COMPONENT program)
+install(DIRECTORY ../docs ../examples ../journal DESTINATION share/doc/ronde COMPONENT program)
 install(FILES ../README.md ../CHANGELOG.md ../CONTRIBUTING.md copyright DESTINATION share/doc/ronde
         COMPONENT program)
 install(FILES alerts.yml DESTINATION share/doc/ronde/packaging COMPONENT program)
