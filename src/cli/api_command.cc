@@ -12,8 +12,6 @@ namespace {
 
 namespace json = boost::json;
 
-constexpr int kIncompleteExitCode = 3;
-
 }  // namespace
 
 Result<std::string> ApiOptions::GetCallPath(std::string_view suffix) const {

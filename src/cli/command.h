@@ -7,6 +7,8 @@
 
 namespace ronde {
 
+inline constexpr int kIncompleteExitCode = 3;
+
 // Runs `handler` when `subcommand` is selected. Its value is the exit code of the process; its error is
 // printed to stderr and gives exit code 1.
 void SetCommandHandler(CLI::App& subcommand, std::function<Result<int>()> handler);

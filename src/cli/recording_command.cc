@@ -61,19 +61,24 @@ Result<int> StopRecording(const RecordingOptions& options) {
   return 0;
 }
 
+// It omits the wait for the meeting.
+std::string FormatDuration(const json::value& summary) {
+  const json::value& stop_time = summary.at("stopped_at_us");
+  const json::value* media_time = summary.as_object().if_contains("media_started_at_us");
+  if (stop_time.is_null() || media_time == nullptr) return "-";
+  const int64_t duration_us =
+      media_time->is_null() ? 0 : stop_time.to_number<int64_t>() - media_time->to_number<int64_t>();
+  return fmt::format("{:.1f} s", ToSeconds(TimeDelta(std::max<int64_t>(duration_us, 0))));
+}
+
 std::string FormatRecordingTable(const json::array& recordings) {
   constexpr std::string_view kRowFormat = "{:<9}  {:<11}  {:<19}  {:>10}  {}";
   std::string table = fmt::format(kRowFormat, "STATE", "HEALTH", "STARTED (UTC)", "DURATION", "RECORDING");
   for (const json::value& summary : recordings) {
     const TimeDelta start_time(summary.at("started_at_us").to_number<int64_t>());
-    const json::value& stop_time = summary.at("stopped_at_us");
-    const std::string duration =
-        stop_time.is_null()
-            ? "-"
-            : fmt::format("{:.1f} s", ToSeconds(TimeDelta(stop_time.to_number<int64_t>()) - start_time));
     table += '\n' + fmt::format(kRowFormat, GetText(summary, "state"), GetText(summary, "health"),
-                                fmt::format("{:%F %T}", fmt::gmtime(start_time / 1s)), duration,
-                                GetText(summary, "recording_id"));
+                                fmt::format("{:%F %T}", fmt::gmtime(start_time / 1s)),
+                                FormatDuration(summary), GetText(summary, "recording_id"));
   }
   return table;
 }
@@ -94,12 +99,13 @@ Result<int> ListRecordings(const RecordingOptions& options) {
   if (listing->at("is_complete") == true) return 0;
   if (const json::value* cells = listing->as_object().if_contains("unreachable_cells");
       cells != nullptr && !cells->as_array().empty()) {
-    return Error{ErrorCode::kUnavailable,
-                 fmt::format("the list is incomplete: no answer from cells={}", json::serialize(*cells))};
+    fmt::print(stderr, "ronde: the list is incomplete: no answer from cells={}\n", json::serialize(*cells));
+  } else {
+    fmt::print(stderr,
+               "ronde: the list is incomplete: the node cannot decode a record (see "
+               "recording_record_unreadable in the logs)\n");
   }
-  return Error{ErrorCode::kDataCorrupted,
-               "the list is incomplete: the node cannot decode a record (see recording_record_unreadable in "
-               "the logs)"};
+  return kIncompleteExitCode;
 }
 
 Result<int> VerifyRecording(const RecordingOptions& options) {

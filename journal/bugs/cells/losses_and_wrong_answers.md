@@ -29,7 +29,7 @@ Seeds 20001 to 20300, which were also used to find two of these bugs:
 The total hardly changed, because late resumes dominate it and move with each history. Of about 670 further seeds, run only afterwards, 36 failed. Four of them lack recorded video, all with the trigger of CELL-20 and also before the fixes.
 One has the `participant.joined` of CELL-36. The others are late, or were not traced. In seed 20606 a distant node still had the returned cell as a call's home, and the second lookup exceeded the join's time.
 
-**Open: CELL-38.** A restore stops the recordings that the backup lacks in the catalog alone, and only a call's commit can add an event. It needs a command like `ReportUpload`.
+**CELL-38**, [fixed later](../webhooks/cell_38_stop_after_restore.md). A restore stops the recordings that the backup lacks in the catalog alone, and only a call's commit can add an event. It needs a command like `ReportUpload`.
 
 ## Two loose checks
 

@@ -428,6 +428,12 @@ void CallCoordinator::HandleCommand(const CommandRequest& request, std::optional
     return AddCommand(
         request, deadline, [upload = *upload](const CallRecord&) { return CallCommand{upload}; },
         std::move(callback));
+  if (const auto* stop = std::get_if<RecordingStopRequest>(&request.action);
+      stop != nullptr && stop->is_restored) {
+    const EndRecording report{stop->recording_id, StopReason::kCatalogRestored};
+    return AddCommand(
+        request, deadline, [report](const CallRecord&) { return CallCommand{report}; }, std::move(callback));
+  }
   if (recording_requests_.size() == kMaxRecordingRequestCount) {
     return callback(
         Error{ErrorCode::kResourceExhausted, fmt::format("call_id={} already has {} waiting starts and stops",

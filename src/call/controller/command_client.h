@@ -9,8 +9,10 @@ namespace ronde {
 struct RecordingStartRequest {};
 struct RecordingStopRequest {
   std::optional<RecordingId> recording_id;  // Absent for whichever is active.
+  // A restore has stopped the recording, and the call only adds the event.
+  bool is_restored = false;
 
-  RONDE_SERIALIZE(recording_id)
+  RONDE_SERIALIZE(recording_id, is_restored)
 };
 
 struct CommandResponse {

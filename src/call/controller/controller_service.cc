@@ -439,19 +439,32 @@ void ControllerService::ObserveRecordings() {
       context_.messenger.Send(SelectController(context_.membership, *call_id).id,
                               WriterStatusMessage{status});
   };
-  const auto report_upload = [this](const RecordingId& recording_id, const UploadedCopy& copy,
-                                    std::function<void(Status)> callback) {
-    if (!store_context_.HasWebhook(*ParseCallId(recording_id))) return callback(kOk);
-    // The call may have had another home since the recording.
-    if (store_context_.home_claimer != nullptr)
-      return store_context_.home_claimer->ReportUploadAtHome({recording_id, copy}, std::move(callback));
-    tasks_.AddTask(ExecuteCommand(context_, *ParseCallId(recording_id), ReportUpload{recording_id, copy}),
+  const auto execute_report = [this](const RecordingId& recording_id, CommandRequest::Action report,
+                                     std::function<void(Status)> callback) {
+    tasks_.AddTask(ExecuteCommand(context_, *ParseCallId(recording_id), std::move(report)),
                    [callback = std::move(callback)](const Result<CommandResponse>& response) {
                      callback(response ? kOk : Status(response.GetError()));
                    });
   };
-  registrations_.push_back(
-      recording_service_.SetObserver({.on_writer_status = send_status, .on_uploaded = report_upload}));
+  const auto report_upload = [this, execute_report](const RecordingId& recording_id, const UploadedCopy& copy,
+                                                    std::function<void(Status)> callback) {
+    if (!store_context_.HasWebhook(*ParseCallId(recording_id))) return callback(kOk);
+    // The call may have had another home since the recording.
+    if (store_context_.home_claimer != nullptr)
+      return store_context_.home_claimer->ReportUploadAtHome({recording_id, copy}, std::move(callback));
+    execute_report(recording_id, ReportUpload{recording_id, copy}, std::move(callback));
+  };
+  const auto report_restored_stop = [this, execute_report](const RecordingId& recording_id,
+                                                           std::function<void(Status)> callback) {
+    if (!store_context_.HasWebhook(*ParseCallId(recording_id))) return callback(kOk);
+    if (store_context_.home_claimer != nullptr)
+      return store_context_.home_claimer->ReportRestoredStopAtHome(recording_id, std::move(callback));
+    execute_report(recording_id, RecordingStopRequest{recording_id, /*is_restored=*/true},
+                   std::move(callback));
+  };
+  registrations_.push_back(recording_service_.SetObserver({.on_writer_status = send_status,
+                                                           .on_uploaded = report_upload,
+                                                           .on_restored_stop = report_restored_stop}));
 }
 
 Result<CallCoordinator*> ControllerService::GetCoordinator(const CallId& call_id) {

@@ -277,10 +277,20 @@ void HomeDirectory::ExecuteInPartner(const CellProtection& protection, MetadataT
 }
 
 void HomeDirectory::ReportUploadAtHome(ReportUpload upload, std::function<void(Status)> callback) {
-  const CallId call_id = *ParseCallId(upload.recording_id);
+  ExecuteAtHome(*ParseCallId(upload.recording_id), upload, callback);
+}
+
+void HomeDirectory::ReportRestoredStopAtHome(const RecordingId& recording_id,
+                                             std::function<void(Status)> callback) {
+  ExecuteAtHome(*ParseCallId(recording_id), RecordingStopRequest{recording_id, /*is_restored=*/true},
+                callback);
+}
+
+void HomeDirectory::ExecuteAtHome(const CallId& call_id, const CommandRequest::Action& action,
+                                  const std::function<void(Status)>& callback) {
   const auto send_command = [=, this](const Result<std::optional<CallHome>>& home) {
     if (!home) return callback(home.GetError());
-    tasks_.AddTask(SendCommand((*home)->cell, call_id, upload), [=, this](const Home& result) {
+    tasks_.AddTask(SendCommand((*home)->cell, call_id, action), [=, this](const Home& result) {
       if (result && *result == (*home)->cell) return callback(kOk);
       InvalidateHome(call_id);
       callback(result ? MakeWrongHomeError(call_id) : result.GetError());

@@ -23,6 +23,8 @@ class HomeDirectory final : public CallDirectory, public HomeClaimer {
   void ExecuteInPartner(const CellProtection& protection, MetadataTransaction transaction,
                         MetadataStore::Callback callback) override;
   void ReportUploadAtHome(ReportUpload upload, std::function<void(Status)> callback) override;
+  void ReportRestoredStopAtHome(const RecordingId& recording_id,
+                                std::function<void(Status)> callback) override;
 
  private:
   using Home = Result<std::optional<CellId>>;
@@ -46,6 +48,8 @@ class HomeDirectory final : public CallDirectory, public HomeClaimer {
   Task<Home> AskCellsIfSlow(CallId call_id, Task<Home> request);
   // Returns the best answer of the cells of `region`: one with the head, one with room, or one that is full.
   Task<std::optional<CellProbeResult>> SelectCell(CallId call_id, std::string region);
+  void ExecuteAtHome(const CallId& call_id, const CommandRequest::Action& action,
+                     const std::function<void(Status)>& callback);
   // Has `cell_id` commit `action`, or name the call's home.
   Task<Home> SendCommand(CellId cell_id, CallId call_id, CommandRequest::Action action);
   Task<Result<CellId>> ExecuteLocally(CallId call_id, CommandRequest::Action action);

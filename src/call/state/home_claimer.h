@@ -31,6 +31,8 @@ class HomeClaimer {
                                 MetadataStore::Callback callback) = 0;
 
   virtual void ReportUploadAtHome(ReportUpload upload, std::function<void(Status)> callback) = 0;
+  virtual void ReportRestoredStopAtHome(const RecordingId& recording_id,
+                                        std::function<void(Status)> callback) = 0;
 };
 
 }  // namespace ronde

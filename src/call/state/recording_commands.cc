@@ -153,7 +153,13 @@ Status Apply(Transition& transition, const BeginRecording& command) {
 Status Apply(Transition& transition, const EndRecording& command) {
   CallHead& head = transition.head;
   const bool is_requested = command.reason == StopReason::kRequested;
-  if (command.recording_id && (!head.recording || !head.recording->HasId(*command.recording_id))) return kOk;
+  if (command.recording_id && (!head.recording || !head.recording->HasId(*command.recording_id))) {
+    if (command.reason != StopReason::kCatalogRestored) return kOk;
+    CallEvent& event = transition.AddEvent(CallEventType::kRecordingStopped);
+    event.recording_id = *command.recording_id;
+    event.stop_reason = command.reason;
+    return kOk;
+  }
   if (!command.recording_id && head.recording &&
       IsDelayedBeyond(command.time, head.recording->request_time, transition.now)) {
     return Error{

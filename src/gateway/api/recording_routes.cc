@@ -110,6 +110,7 @@ json::object ToRecordingJson(const RecordingSummary& summary) {
           {"stop_reason", ToNullableName(summary.stop_reason)},
           {"continues", ToNullable(summary.continued_id)},
           {"started_at_us", ToMicroseconds(summary.start_time)},
+          {"media_started_at_us", ToNullable(summary.media_start_time)},
           {"stopped_at_us", ToNullable(summary.stop_time)},
           {"writer_node", ToNullable(summary.writer_node)},
           {"replicas", ToIdArray(summary.replicas)},

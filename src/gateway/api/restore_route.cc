@@ -47,9 +47,14 @@ json::array ConvertNodeIds(const std::set<NodeId>& node_ids) {
 void SendProgress(const Result<RebuildProgress>& progress, const RestorePublisher& publish,
                   const HttpResponder& responder) {
   if (!progress) return responder(MakeErrorResponse(progress.GetError()));
-  const HttpResponse response = MakeJsonResponse({{"is_complete", progress->IsComplete()},
-                                                  {"merging_nodes", ConvertNodeIds(progress->merging_nodes)},
-                                                  {"absent_nodes", ConvertNodeIds(progress->absent_nodes)}});
+  json::object body = {{"is_complete", progress->IsComplete()},
+                       {"merging_nodes", ConvertNodeIds(progress->merging_nodes)},
+                       {"absent_nodes", ConvertNodeIds(progress->absent_nodes)}};
+  json::array delays;
+  for (const auto& [node_id, cause] : progress->delay_causes)
+    delays.push_back({{"node_id", ToInteger(node_id)}, {"cause", cause}});
+  if (!delays.empty()) body["delays"] = std::move(delays);
+  const HttpResponse response = MakeJsonResponse(body);
   if (!publish || !progress->IsComplete()) return responder(response);
   publish([response, responder](const Status& status) {
     if (status) return responder(response);

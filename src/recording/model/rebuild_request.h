@@ -1,6 +1,8 @@
 #pragma once
 
+#include <map>
 #include <set>
+#include <string>
 
 #include "base/identifiers.h"
 
@@ -18,6 +20,8 @@ struct RebuildRequest {
 struct RebuildProgress {
   std::set<NodeId> merging_nodes;
   std::set<NodeId> absent_nodes;
+  // The last error of each merging node that has merged all that it can.
+  std::map<NodeId, std::string> delay_causes;
 
   bool IsComplete() const { return merging_nodes.empty() && absent_nodes.empty(); }
 };

@@ -99,6 +99,8 @@ struct RecordingSummary {
   std::optional<SaveFault> save_fault;
   std::optional<UploadedCopy> uploaded_copy;
   std::optional<RecordingId> continued_id;  // See RecordingRecord.
+  // When the recorded meeting first had audio or video. `start_time` is that of the request.
+  std::optional<WallTime> media_start_time;
 };
 
 // What a running writer reports on each change, and every kWriterStatusInterval.

@@ -308,6 +308,9 @@ RecordingSummary CreateSummary(const RecordingId& recording_id, const RecordingR
                            .save_fault = record.save_fault};
   if (record.stop_time) summary.stop_reason = record.stop_reason;
   summary.continued_id = record.continued_id;
+  summary.media_start_time = record.video_start_time;
+  if (!record.video_start_time && !record.ledgers.empty())
+    summary.media_start_time = record.meeting_time.value_or(record.start_time);
   if (record.upload) summary.uploaded_copy = record.upload->copy;
   for (const Ledger& ledger : record.ledgers) {
     if (ledger.IsTrack()) continue;

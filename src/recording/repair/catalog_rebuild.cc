@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/membership/known_node.h"
+#include "recording/repair/lost_pages.h"
 #include "recording/repair/replica_client.h"
 
 // See base/io/task.h for why no temporary is part of a co_await expression.
@@ -15,6 +16,8 @@ using Change = RecordingCatalog::Change;
 // Of all nodes together: under half of what etcd reads in batches, since calls start meanwhile.
 constexpr int64_t kMaxClusterReadsPerSecond = 16'000;
 constexpr int kMaxRangeKeyCount = 256;
+// Below the metadata store's limit of 128 operations.
+constexpr int kMaxStopBatchSize = 64;
 constexpr BackoffPolicy kRetryPolicy = {.initial_delay = 250ms, .max_delay = 8s};
 constexpr TimeDelta kLogInterval = 60s;
 
@@ -26,6 +29,17 @@ std::string GetReportKey(const Membership& membership, NodeId node_id) {
   return fmt::format("{}nodes/{}", GetKeyPrefix(membership), ToInteger(node_id));
 }
 
+std::string GetDelayKey(const Membership& membership, NodeId node_id) {
+  return fmt::format("{}delays/{}", GetKeyPrefix(membership), ToInteger(node_id));
+}
+
+std::string GetStopPrefix(const Membership& membership) { return GetKeyPrefix(membership) + "stops/"; }
+
+const MetadataEntry* FindEntry(const std::vector<MetadataEntry>& entries, const std::string& key) {
+  const auto entry = std::ranges::lower_bound(entries, key, {}, &MetadataEntry::key);
+  return entry != entries.end() && entry->key == key ? &*entry : nullptr;
+}
+
 }  // namespace
 
 std::optional<std::string> GetRebuildCompletionKey(const Membership& membership) {
@@ -33,7 +47,8 @@ std::optional<std::string> GetRebuildCompletionKey(const Membership& membership)
   return GetKeyPrefix(membership) + "complete";
 }
 
-CatalogRebuild::CatalogRebuild(RecordingContext& context, MetadataStore& store, LocalRecordings& recordings)
+CatalogRebuild::CatalogRebuild(RecordingContext& context, MetadataStore& store, LocalRecordings& recordings,
+                               StopReporter report_stop)
     : public_catalog_(context.catalog),
       context_{context.scheduler, context.messenger, context.membership, context.counters,
                RecordingCatalog(
@@ -44,10 +59,11 @@ CatalogRebuild::CatalogRebuild(RecordingContext& context, MetadataStore& store, 
                    // Each node checks its recordings once the catalog is complete, and so updates its copies.
                    [](const StoredRecording&) {})},
       recordings_(recordings),
+      report_stop_(std::move(report_stop)),
       read_pacer_(context.scheduler),
       tasks_(context.scheduler) {
   if (public_catalog_.IsKnownComplete()) return;
-  tasks_.AddTask(public_catalog_.WaitUntilComplete());
+  tasks_.AddTask(ReportStops());
   tasks_.AddTask(LogUntilComplete());
   tasks_.AddTask(ReportDisk());
 }
@@ -64,6 +80,8 @@ Task<bool> CatalogRebuild::LogUntilComplete() {
 // After the completion, the repair's check of each local recording merges it instead.
 Task<bool> CatalogRebuild::ReportDisk() {
   const std::string report_key = GetReportKey(context_.membership, context_.GetSelfId());
+  const std::string delay_key = GetDelayKey(context_.membership, context_.GetSelfId());
+  const std::optional<std::string> empty_value = "";
   bool is_listed = false;
   std::vector<RecordingId> unmerged_ids;
   for (Backoff backoff(kRetryPolicy);;) {
@@ -80,10 +98,13 @@ Task<bool> CatalogRebuild::ReportDisk() {
     }
     const Status merge_status = co_await MergeRecordings(unmerged_ids);
     if (status) status = merge_status;
-    if (status) status = co_await WriteKey(report_key);
+    if (status) status = co_await WriteKey(report_key, empty_value);
     if (status) break;
     spdlog::warn("event=catalog_rebuild_delayed unmerged_count={} cause={:?}", unmerged_ids.size(),
                  status.GetError().message);
+    const std::optional<std::string> cause = status.GetError().message;
+    may_have_delay_key_ = true;
+    std::ignore = co_await WriteKey(delay_key, cause);
     co_await SleepFor(context_.scheduler, backoff.TakeDelay(context_.scheduler));
   }
   spdlog::info("event=catalog_rebuild_reported");
@@ -92,6 +113,8 @@ Task<bool> CatalogRebuild::ReportDisk() {
 
 Task<Status> CatalogRebuild::MergeRecordings(std::vector<RecordingId>& recording_ids) {
   const std::vector<RecordingId> pending_ids = std::exchange(recording_ids, {});
+  const std::string delay_key = GetDelayKey(context_.membership, context_.GetSelfId());
+  const std::optional<std::string> no_value;
   Status result = kOk;
   for (auto next = pending_ids.begin(); next != pending_ids.end() && !public_catalog_.IsKnownComplete();) {
     const auto batch_size = std::min<ptrdiff_t>(RecordingCatalog::kMaxBatchSize, pending_ids.end() - next);
@@ -105,6 +128,7 @@ Task<Status> CatalogRebuild::MergeRecordings(std::vector<RecordingId>& recording
     merges.reserve(batch.size());
     for (size_t index = 0; index < batch.size(); ++index)
       merges.push_back(MergeRecording(batch[index], records[index]));
+    const size_t earlier_failure_count = recording_ids.size();
     for (size_t index = 0; index < batch.size(); ++index) {
       const Status status = co_await merges[index];
       if (status) continue;
@@ -112,12 +136,23 @@ Task<Status> CatalogRebuild::MergeRecordings(std::vector<RecordingId>& recording
       result = Error{ErrorCode::kUnavailable,
                      fmt::format("recording_id={}: {}", batch[index], status.GetError().message)};
     }
+    const bool has_progressed = recording_ids.size() - earlier_failure_count < batch.size();
+    if (has_progressed && may_have_delay_key_ && next != pending_ids.end()) {
+      const Status status = co_await WriteKey(delay_key, no_value);
+      may_have_delay_key_ = !status;
+    }
   }
   if (public_catalog_.IsKnownComplete()) co_return Error{ErrorCode::kConflict, "this node was declared lost"};
   co_return result;
 }
 
 Task<Status> CatalogRebuild::MergeRecording(RecordingId recording_id, Result<StoredRecording> stored) {
+  // No retry helps, and the repair merges the local files once the record can be decoded.
+  if (!stored && stored.GetError().code == ErrorCode::kDataCorrupted) {
+    spdlog::error("event=recording_record_unreadable recording_id={} error={:?}", recording_id,
+                  stored.GetError().message);
+    co_return kOk;
+  }
   const LocalFiles files = recordings_.GetLocalFiles(recording_id);
   const Result<ReconciledRecording> recording = co_await ReconcileWithLocalFiles(context_, files, stored);
   if (recording) co_return co_await AddLocalReplicas(recording->stored);
@@ -199,9 +234,16 @@ Task<Result<RebuildProgress>> CatalogRebuild::CompleteCatalog(RebuildRequest req
   Status status = co_await public_catalog_.CheckCompleteness();
   if (status) co_return RebuildProgress();
   Result<RebuildProgress> progress = co_await ReadProgress(request);
-  if (!progress || !progress->IsComplete()) co_return progress;
+  if (!progress || !progress->absent_nodes.empty()) co_return progress;
+  if (page_nodes_ != request.nodes) {
+    const Result<bool> is_final = co_await DropLostPages(context_, request.nodes);
+    if (!is_final) co_return is_final.GetError();
+    if (*is_final) page_nodes_ = request.nodes;
+  }
+  if (!progress->IsComplete()) co_return progress;
   status = co_await StopActiveRecordings();
-  if (status) status = co_await WriteKey(*completion_key);
+  const std::optional<std::string> empty_value = "";
+  if (status) status = co_await WriteKey(*completion_key, empty_value);
   if (status) status = co_await public_catalog_.CheckCompleteness();
   if (!status) co_return status.GetError();
   std::vector<uint32_t> lost_ids;
@@ -211,7 +253,7 @@ Task<Result<RebuildProgress>> CatalogRebuild::CompleteCatalog(RebuildRequest req
   co_return progress;
 }
 
-Task<Result<RebuildProgress>> CatalogRebuild::ReadProgress(RebuildRequest request) {
+Task<Result<RebuildProgress>> CatalogRebuild::ReadProgress(RebuildRequest& request) {
   MetadataTransaction transaction;
   transaction.reads = {{GetKeyPrefix(context_.membership), true}, {std::string(kKnownNodePrefix), true}};
   const Result<MetadataResponse> response = co_await context_.catalog.ExecuteTransaction(transaction);
@@ -222,22 +264,25 @@ Task<Result<RebuildProgress>> CatalogRebuild::ReadProgress(RebuildRequest reques
     if (!node) co_return node.GetError();
     if (node->exit != NodeExit::kDecommissioned) request.nodes.insert(node->record.identity.id);
   }
+  for (const NodeId node_id : request.lost_nodes) request.nodes.erase(node_id);
   RebuildProgress progress;
+  const std::vector<MetadataEntry>& entries = response->reads.at(0);
   for (const NodeId node_id : request.nodes) {
-    if (!request.lost_nodes.contains(node_id) &&
-        !std::ranges::binary_search(response->reads.at(0), GetReportKey(context_.membership, node_id), {},
-                                    &MetadataEntry::key))
-      (context_.IsNodeLive(node_id) ? progress.merging_nodes : progress.absent_nodes).insert(node_id);
+    if (FindEntry(entries, GetReportKey(context_.membership, node_id)) != nullptr) continue;
+    const bool is_live = context_.IsNodeLive(node_id);
+    (is_live ? progress.merging_nodes : progress.absent_nodes).insert(node_id);
+    const MetadataEntry* delay = FindEntry(entries, GetDelayKey(context_.membership, node_id));
+    if (is_live && delay != nullptr) progress.delay_causes[node_id] = delay->value;
   }
   co_return progress;
 }
 
-// No recording starts before the completion, so each that is active then predates the restore.
+// No recording starts before the completion, so each that is active then predates the restore, and its
+// call reports its stop. The calls do not know the recordings that the merge has inserted and stopped.
 Task<Status> CatalogRebuild::StopActiveRecordings() {
-  const RecordingCatalog::Mutation stop = [this](RecordingRecord& record) -> Result<Change> {
-    return record.SetStopTime(context_.membership.GetRestore()->time, StopReason::kCatalogRestored)
-               ? Change::kWrite
-               : Change::kNone;
+  const WallTime restore_time = context_.membership.GetRestore()->time;
+  const RecordingCatalog::Mutation stop = [restore_time](RecordingRecord& record) -> Result<Change> {
+    return record.SetStopTime(restore_time, StopReason::kCatalogRestored) ? Change::kWrite : Change::kNone;
   };
   MetadataTransaction transaction;
   transaction.reads = {{std::string(kRecordingPrefix), true, "", kMaxRangeKeyCount},
@@ -250,10 +295,18 @@ Task<Status> CatalogRebuild::StopActiveRecordings() {
     if (entries.empty() || is_complete) co_return kOk;
     transaction.reads[0].start_after = entries.back().key;
     std::vector<Task<Result<StoredRecording>>> stops;
+    std::vector<Task<Status>> writes;
     for (const MetadataEntry& entry : entries) {
       const Result<StoredRecording> stored = DecodeEntry(entry);
-      if (stored && !stored->record.stop_time && !IsArchivePage(stored->id))
-        stops.push_back(context_.catalog.UpdateRecording(stored->id, stop));
+      if (!stored || IsArchivePage(stored->id)) continue;
+      const RecordingRecord& record = stored->record;
+      if (!record.stop_time) stops.push_back(context_.catalog.UpdateRecording(stored->id, stop));
+      if (record.stop_time >= restore_time && record.stop_reason == StopReason::kCatalogRestored)
+        writes.push_back(WriteKey(GetStopPrefix(context_.membership) + stored->id, ""));
+    }
+    for (const Task<Status>& write : writes) {
+      const Status status = co_await write;
+      if (!status) co_return status;
     }
     for (const Task<Result<StoredRecording>>& task : stops) {
       const Result<StoredRecording> stored = co_await task;
@@ -262,9 +315,41 @@ Task<Status> CatalogRebuild::StopActiveRecordings() {
   }
 }
 
-Task<Status> CatalogRebuild::WriteKey(std::string key) {
+// It follows the completion, since a call's home can be a cell that is unreachable.
+Task<bool> CatalogRebuild::ReportStops() {
+  co_await public_catalog_.WaitUntilComplete();
   MetadataTransaction transaction;
-  transaction.writes = {{std::move(key), ""}};
+  transaction.reads = {{GetStopPrefix(context_.membership), true, "", kMaxStopBatchSize}};
+  std::string& cursor = transaction.reads[0].start_after;
+  for (Backoff backoff(kRetryPolicy);;) {
+    const Result<MetadataResponse> response = co_await context_.catalog.ExecuteTransaction(transaction);
+    if (response && response->reads.at(0).empty() && cursor.empty()) co_return true;
+    const std::vector<NodeRecord>& nodes = context_.membership.GetSchedulableNodes();
+    if (!response || response->reads[0].empty() || nodes.empty() ||
+        nodes.front().identity != context_.membership.GetSelf().identity) {
+      cursor.clear();
+      co_await SleepFor(context_.scheduler, backoff.TakeDelay(context_.scheduler));
+      continue;
+    }
+    cursor = response->reads[0].back().key;
+    std::vector<Task<Status>> reports;
+    for (const MetadataEntry& entry : response->reads[0]) reports.push_back(ReportStop(entry.key));
+    for (const Task<Status>& report : reports) std::ignore = co_await report;
+  }
+}
+
+Task<Status> CatalogRebuild::ReportStop(std::string key) {
+  Channel<Status> reports;
+  report_stop_(key.substr(key.rfind('/') + 1), reports.CreateCallback());
+  const Status status = co_await reports.Receive();
+  if (!status) co_return status;
+  const std::optional<std::string> no_value;
+  co_return co_await WriteKey(key, no_value);
+}
+
+Task<Status> CatalogRebuild::WriteKey(std::string key, std::optional<std::string> value) {
+  MetadataTransaction transaction;
+  transaction.writes = {{std::move(key), std::move(value)}};
   const Result<MetadataResponse> response = co_await context_.catalog.ExecuteTransaction(transaction);
   if (!response) co_return response.GetError();
   co_return kOk;

@@ -12,15 +12,21 @@ std::optional<std::string> GetRebuildCompletionKey(const Membership& membership)
 // that, and the operator completes the catalog. Until then no other code can read or write it, so nothing is
 // repaired, uploaded or deleted.
 //
-//   recording-rebuilds/<cluster generation>/nodes/<node ID>  empty
-//   recording-rebuilds/<cluster generation>/complete         empty
+//   recording-rebuilds/<cluster generation>/nodes/<node ID>       empty
+//   recording-rebuilds/<cluster generation>/delays/<node ID>      the error that keeps it from reporting
+//   recording-rebuilds/<cluster generation>/complete              empty
+//   recording-rebuilds/<cluster generation>/stops/<recording ID>  empty, until its call has reported the stop
 class CatalogRebuild {
  public:
-  // The arguments must outlive this object.
-  CatalogRebuild(RecordingContext& context, MetadataStore& store, LocalRecordings& recordings);
+  // See `RecordingObserver::on_restored_stop`.
+  using StopReporter = std::function<void(const RecordingId&, std::function<void(Status)>)>;
+
+  // The references must outlive this object.
+  CatalogRebuild(RecordingContext& context, MetadataStore& store, LocalRecordings& recordings,
+                 StopReporter report_stop);
 
   // Once each node has reported or is declared lost, stops the active recordings and completes the catalog.
-  // Otherwise it changes nothing. Idempotent.
+  // Before that, it only drops the pages of the archive that no awaited node has. Idempotent.
   Task<Result<RebuildProgress>> CompleteCatalog(RebuildRequest request);
 
  private:
@@ -30,15 +36,23 @@ class CatalogRebuild {
   Task<Status> MergeRecordings(std::vector<RecordingId>& recording_ids);
   Task<Status> MergeRecording(RecordingId recording_id, Result<StoredRecording> stored);
   Task<Status> AddLocalReplicas(StoredRecording recording);
-  Task<Result<RebuildProgress>> ReadProgress(RebuildRequest request);
+  // Adds the live and the known nodes to `request.nodes`, and removes the lost ones.
+  Task<Result<RebuildProgress>> ReadProgress(RebuildRequest& request);
   Task<Status> StopActiveRecordings();
-  Task<Status> WriteKey(std::string key);
+  Task<bool> ReportStops();
+  Task<Status> ReportStop(std::string key);
+  // Deletes `key` if there is no `value`.
+  Task<Status> WriteKey(std::string key, std::optional<std::string> value);
 
   RecordingCatalog& public_catalog_;
   // Its catalog does not wait for the completion.
   RecordingContext context_;
   LocalRecordings& recordings_;
+  const StopReporter report_stop_;
   Pacer read_pacer_;
+  bool may_have_delay_key_ = true;
+  // One of them has each page of the archive.
+  std::set<NodeId> page_nodes_;
   TaskSet tasks_;
 };
 

@@ -45,7 +45,12 @@ struct RecordingService::Components {
                            zone_rebalancer.HandleRecord(recording, has_ledgers);
                          }),
         repair_scheduler(context, local_recordings),
-        catalog_rebuild(context, environment.metadata_store, local_recordings),
+        catalog_rebuild(context, environment.metadata_store, local_recordings,
+                        [this](const RecordingId& id, std::function<void(Status)> callback) {
+                          if (observer.on_restored_stop)
+                            return observer.on_restored_stop(id, std::move(callback));
+                          callback(Error{ErrorCode::kUnavailable, "this node runs no call controllers yet"});
+                        }),
         zone_rebalancer(context, environment.repair_rate),
         tail_store(context),
         writer_host(context, std::bind_front(&RepairScheduler::ScheduleCheck, &repair_scheduler),

@@ -49,6 +49,8 @@ struct RecordingObserver {
   std::function<void(const WriterStatus&)> on_writer_status;
   // This node has uploaded the recording. It repeats the call until the last argument gets a success.
   std::function<void(const RecordingId&, const UploadedCopy&, std::function<void(Status)>)> on_uploaded;
+  // A restore has stopped a recording that the backup lacks. One node repeats the call likewise.
+  std::function<void(const RecordingId&, std::function<void(Status)>)> on_restored_stop;
 };
 
 // One node's part in recording: it writes ledgers, stores and repairs replicas, and answers for any

@@ -7,7 +7,6 @@
 
 #include "base/auth/tokens.h"
 #include "cluster/membership/generation_fence.h"
-#include "testing/known_issue.h"
 #include "tests/integration/api/api_test_support.h"
 
 namespace ronde::tools {
@@ -42,6 +41,15 @@ class ClusterRestoreTest : public ApiTest {
         RequestJson("POST", "/v1/recordings", fmt::format(R"({{"call_id": "{}"}})", call_id));
     world_.RunFor(5s);
     return "/v1/recordings/" + std::string(summary.at("recording_id").as_string());
+  }
+  std::vector<std::string> ListStopEvents() const {
+    std::vector<std::string> stops;
+    for (const json::value& event : events_) {
+      if (event.at("type") != "recording.stopped") continue;
+      stops.push_back(fmt::format("/v1/recordings/{} {}", event.at("recording_id").as_string().c_str(),
+                                  event.at("reason").as_string().c_str()));
+    }
+    return stops;
   }
 
   simulation::SimulatedMetadataService& metadata_ = world_.GetMetadataService();
@@ -96,15 +104,31 @@ TEST_F(ClusterRestoreTest, KeepsLaterStartsWhoseTransactionsHadNoResponse) {
   for (const std::string& recording_id : recording_ids) RequestJson("GET", "/v1/recordings/" + recording_id);
 }
 
-TEST_F(ClusterRestoreTest, KnownIssueReportsTheStopOfARecordingThatStartedAfterTheBackup) {
+TEST_F(ClusterRestoreTest, ReportsTheStopOfARecordingThatStartedAfterTheBackup) {
   Join("alice", 0);
   const std::string path = StartRecording("call");
   RestoreBackup(backup_);
   CompleteCatalog();
   world_.RunFor(5s);
   ASSERT_EQ(RequestJson("GET", path).at("stop_reason"), "catalog_restored");
-  const auto is_stop = [](const json::value& event) { return event.at("type") == "recording.stopped"; };
-  ExpectKnownIssue("CELL-38", std::ranges::any_of(events_, is_stop));
+  EXPECT_THAT(ListStopEvents(), testing::ElementsAre(path + " catalog_restored"));
+}
+
+TEST_F(ClusterRestoreTest, ReportsEachStopOnceIfAllNodesRestartAfterTheCompletion) {
+  for (const char* call_id : {"earlier", "later", "stopped"}) Join("alice", 0, call_id);
+  const std::string earlier_path = StartRecording("earlier");
+  backup_ = metadata_.TakeSnapshot();
+  const std::string later_path = StartRecording("later");
+  const std::string stopped_path = StartRecording("stopped");
+  RequestJson("POST", stopped_path + "/stop");
+  RestoreBackup(backup_);
+  CompleteCatalog();
+  RestartAllNodes(EventDisk::kKept);
+  world_.RunFor(20s);
+  EXPECT_THAT(ListStopEvents(),
+              testing::UnorderedElementsAre(earlier_path + " catalog_restored",
+                                            later_path + " catalog_restored", stopped_path + " requested"));
+  EXPECT_THAT(metadata_.ReadRange({"recording-rebuilds/1/stops/", true}), testing::IsEmpty());
 }
 
 TEST_F(ClusterRestoreTest, KeepsLaterStopsStartsAndDeletions) {

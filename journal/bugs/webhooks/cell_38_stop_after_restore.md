@@ -1,0 +1,13 @@
+# CELL-38: a recording that began after the backup got no `recording.stopped`
+
+Found by a model tester in random simulations.
+
+**Cause.** Only a call's commit can add an event, and the restored call did not know the recording. The rebuild stopped it in the catalog alone.
+
+**Fix.** Before the completion, the rebuild writes a key for each such recording. Afterwards one node has each call's home add the event, and deletes the key. The event's ID derives from the recording's, so a repeat is harmless.
+
+**Rejected.** Sending the events before the completion: in a deployment of cells, an unreachable home or directory would then keep all recordings unavailable.
+
+**Tests.** `ClusterRestoreTest.ReportsTheStopOfARecordingThatStartedAfterTheBackup`, `ReportsEachStopOnceIfAllNodesRestartAfterTheCompletion`.
+
+**Cost.** One appended field in a stop request. A controller of 0.3.0 ignores it, and sends no event.
