@@ -418,8 +418,7 @@ void CallCoordinator::HandleCommand(const CommandRequest& request, std::optional
            if (!result) return callback(result.GetError());
            callback(CreateResponse(*FindRecord(), *result));
          },
-         IsUrgent(request.action) ? MetadataPriority::kUrgent : MetadataPriority::kNormal,
-         /*needs_copy=*/true});
+         IsUrgent(request.action) ? MetadataPriority::kUrgent : MetadataPriority::kNormal});
   }
   if (std::holds_alternative<Barrier>(request.action))
     return AddCommand(
@@ -460,7 +459,7 @@ void CallCoordinator::SecureCall(const Callback<std::monostate>& callback) {
                      [callback](const Result<CommandResult>& result) {
                        callback(result ? kOk : Status(result.GetError()));
                      },
-                     MetadataPriority::kNormal, /*needs_copy=*/true});
+                     MetadataPriority::kNormal, CallCopier::OnSilence::kWait});
 }
 
 bool CallCoordinator::ProbeAbsence() {

@@ -77,6 +77,7 @@ void CallChanges::AppendChanges(CallChanges later) {
   for (auto& [participant_id, session] : later.sessions) sessions[participant_id] = std::move(session);
   for (auto& [id, dial] : later.dials) dials[id] = std::move(dial);
   for (auto& [id, stream] : later.live_streams) live_streams[id] = std::move(stream);
+  for (auto& [sequence, value] : later.event_entries) event_entries[sequence] = std::move(value);
   std::ranges::move(later.events, std::back_inserter(events));
   std::ranges::move(later.recording_edits, std::back_inserter(recording_edits));
   std::ranges::move(later.closed_meters, std::back_inserter(closed_meters));

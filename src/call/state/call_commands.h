@@ -35,6 +35,7 @@ struct InheritCall {
   uint64_t min_sequence = 0;
   // The lost cell counts the call's usage until this time, and this cell from then on.
   WallTime takeover_time;
+  uint16_t lost_cell_id = 0;
 };
 
 struct JoinCall {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <list>
 
 #include "call/state/call_copy.h"
@@ -7,26 +8,30 @@
 
 namespace ronde {
 
-// Keeps the partner's copy of one call equal to what a CallStore has committed. One transaction is in flight,
-// and the commits meanwhile share the next. Without a known copy, it reads that and writes the difference.
+// Keeps the partner's copy of one call equal to a state that a CallStore has committed. Each commit is
+// copied. One transaction is in flight, and the commits meanwhile share the next.
 class CallCopier {
  public:
+  // What a waiter does once the partner has been silent for `kMaxSilence`.
+  enum class OnSilence : uint8_t { kEndTerm, kWait };
+
   // The references must outlive this object. `record` is the committed state.
   CallCopier(Scheduler& scheduler, HomeClaimer& home, CallId call_id, const CallRecord& record);
 
   // The record was read, so it may have commits that nobody has copied: those of a failed controller, or one
   // whose response was lost. The copy is compared with it soon.
   void HandleRead();
-  // The record has the result of `writes`. A change of the head alone is copied only with `needs_copy`, or
-  // with the next one.
-  void HandleCommit(const std::vector<MetadataWrite>& writes, bool needs_copy);
+  // Whether one transaction could still update the copy after a commit of `writes`, so that a takeover finds
+  // whole commits. Otherwise that commit must follow `WaitForCopy`. `is_claim`: it changes the controller.
+  bool CanCommit(const std::vector<MetadataWrite>& writes, bool is_claim) const;
+  // The record has the result of `writes`.
+  void HandleCommit(const std::vector<MetadataWrite>& writes);
 
-  // Calls back once no takeover can lose the present record, or fails at `deadline`. May call back at once.
-  void WaitForCopy(Timestamp deadline, std::function<void(Status)> callback);
-  // Calls back once the copy in progress is complete, or the partner has been slow. May call back at once.
-  void WaitBriefly(std::function<void(Status)> callback);
-  // Calls back once no takeover can lose the commit with `sequence`, or at `deadline`. It does not hasten the
-  // end of the protection. May call back at once.
+  // Calls back once no takeover can lose the commit with `sequence`, or fails at `deadline`. May call back at
+  // once.
+  void WaitForCopy(uint64_t sequence, Timestamp deadline, OnSilence on_silence,
+                   std::function<void(Status)> callback);
+  // Likewise, but it neither ends the term nor advances the comparison that follows a read.
   void ObserveCopy(uint64_t sequence, Timestamp deadline, std::function<void(Status)> callback);
   void FailWaiters(const Error& error);
   // Must precede the deletion of the head, so that a takeover brings back no call that has another home.
@@ -40,17 +45,29 @@ class CallCopier {
   struct Waiter {
     uint64_t sequence = 0;
     Timestamp deadline;
-    // When the protection has to end for it. Without it, the waiter does not depend on the copy.
-    std::optional<Timestamp> release_time;
+    OnSilence on_silence = OnSilence::kWait;
     std::function<void(Status)> callback;
   };
+  struct Commit {
+    uint64_t sequence = 0;
+    std::vector<MetadataWrite> writes;  // Of the keys that a copy has.
+  };
+  // By key. No value is a deletion.
+  using Values = std::map<std::string, std::optional<std::string>>;
 
-  void DiscardPendingValues();
+  void DiscardCommits();
   void AddWaiter(Waiter waiter);
   void ServeWaiters();
   void StartCopy();
   Task<Status> WriteCopy(CellProtection protection);
-  CallKeySet::Executor CreateExecutor(const CellProtection& protection);
+  // Returns what the commits since `sequence` have written, unless they are unknown.
+  std::optional<Values> FindChangesSince(uint64_t sequence) const;
+  // Returns what differs between the present record and the copy's keys.
+  Task<Result<Values>> CompareKeys();
+  void SetCopiedState(uint32_t term, uint64_t sequence);
+  // Repeats `transaction` until the partner answers, or the term has ended.
+  Task<Result<MetadataResponse>> ExecuteWithRetries(CellProtection protection,
+                                                    MetadataTransaction transaction);
 
   Scheduler& scheduler_;
   HomeClaimer& home_;
@@ -59,20 +76,20 @@ class CallCopier {
   // The partner has the record up to `copied_sequence_` under `copied_term_`.
   uint32_t copied_term_ = 0;
   uint64_t copied_sequence_ = 0;
-  uint64_t needed_sequence_ = 0;
-  // While it is set, the copy lacks only `pending_values_` and the head.
+  // The record is the result of `commits_` on its state at `base_sequence_`.
+  uint64_t base_sequence_ = 0;
+  std::deque<Commit> commits_;
+  // Absent while the copy's owner key is unknown.
   std::unique_ptr<CallKeySet> keys_;
-  bool is_pending_complete_ = false;
-  std::map<std::string, std::optional<std::string>> pending_values_;
   bool is_copying_ = false;
-  // The start of the first attempt since the last successful one.
-  std::optional<Timestamp> silence_time_;
+  // While `is_copying_`: since when the partner owes a response.
+  Timestamp silence_time_;
+  // Of the first failed attempt since the last successful one.
+  std::optional<Timestamp> failure_time_;
   std::list<Waiter> waiters_;
-  Timer copy_timer_;
+  Timer retry_timer_;
   Timer waiter_timer_;
-  Timer comparison_timer_{scheduler_, [this] {
-                            if (!is_copying_) StartCopy();
-                          }};
+  Timer comparison_timer_;
   TaskSet tasks_;
 };
 

@@ -5,13 +5,6 @@
 
 // See base/io/task.h for why no temporary is part of a co_await expression.
 namespace ronde {
-namespace {
-
-// Those of a CallStore's transaction, which the metadata proxy can batch.
-constexpr size_t kMaxWriteCount = 52;
-constexpr size_t kMaxWriteSize = 256 << 10;
-
-}  // namespace
 
 Result<CallCopy> DecodeCallCopy(const std::vector<MetadataEntry>& entries) {
   return entries.empty() ? CallCopy() : CallCopyFormat::Decode(entries[0].value, entries[0].key);
@@ -33,6 +26,14 @@ CallKeySet::CallKeySet(CallId call_id, std::string_view owner_prefix, Executor e
       owner_key_(GetCallKey(owner_prefix, call_id_)),
       execute_(std::move(execute)),
       conditions_(std::move(conditions)) {}
+
+Task<Status> CallKeySet::ReadOwner() {
+  const MetadataTransaction read{.reads = {{owner_key_}}};
+  Result<MetadataResponse> response = co_await AwaitTransaction(*this, read);
+  if (!response) co_return response.GetError();
+  owner_ = std::move(response->reads.at(0));
+  co_return kOk;
+}
 
 // The pages need not be one snapshot, since a write between them changes the owner key.
 Task<Result<std::map<std::string, std::string>>> CallKeySet::ReadKeys() {
@@ -56,12 +57,12 @@ Task<Result<std::map<std::string, std::string>>> CallKeySet::ReadKeys() {
 }
 
 Task<Status> CallKeySet::WriteKeys(std::vector<MetadataWrite> writes, std::string interim_value,
-                                   std::optional<std::string> owner_value) {
+                                   std::optional<std::string> owner_value, Limits limits) {
   for (size_t index = 0;;) {
     MetadataTransaction transaction{.conditions = conditions_};
     transaction.conditions.push_back({owner_key_, GetKeyRevision(owner_)});
     for (size_t size = 0;
-         index < writes.size() && transaction.writes.size() < kMaxWriteCount && size < kMaxWriteSize;) {
+         index < writes.size() && transaction.writes.size() < limits.write_count && size < limits.size;) {
       size += writes[index].value ? writes[index].value->size() : 0;
       transaction.writes.push_back(std::move(writes[index++]));
     }
@@ -89,7 +90,7 @@ Task<Status> CallKeySet::DeleteKeys(const std::map<std::string, std::string>& va
                                     {GetCallKey(kCreatedCallPrefix, call_id_)}};
   for (const auto& [key, value] : values) writes.push_back({key});
   if (last_write) writes.push_back(*std::move(last_write));
-  return WriteKeys(std::move(writes), std::move(interim_value), std::nullopt);
+  return WriteKeys(std::move(writes), std::move(interim_value), std::nullopt, Limits());
 }
 
 Task<Status> DeleteCallCopy(CallId call_id, CallKeySet::Executor execute,

@@ -36,10 +36,17 @@ class CallKeySet {
  public:
   using Executor = std::function<void(MetadataTransaction, MetadataStore::Callback)>;
 
+  // Of one transaction, without the owner key. The metadata proxy can batch those of the default.
+  struct Limits {
+    size_t write_count = 52;
+    size_t size = 256 << 10;  // In bytes. The last value may exceed it.
+  };
+
   // Each write requires `conditions`.
   CallKeySet(CallId call_id, std::string_view owner_prefix, Executor execute,
              std::vector<MetadataCondition> conditions);
 
+  Task<Status> ReadOwner();
   // Returns the settings and the sessions, and reads the owner key.
   Task<Result<std::map<std::string, std::string>>> ReadKeys();
   // As last read or written. It has at most one entry.
@@ -47,7 +54,7 @@ class CallKeySet {
   // Applies `writes` in order, in as many transactions as they need, and writes `owner_value` with the last.
   // The others write `interim_value`. Fails if the owner key has changed. `ReadKeys` must then follow.
   Task<Status> WriteKeys(std::vector<MetadataWrite> writes, std::string interim_value,
-                         std::optional<std::string> owner_value);
+                         std::optional<std::string> owner_value, Limits limits);
   // Deletes the keys that `ReadKeys` has returned, the call's indexes, and the owner key.
   Task<Status> DeleteKeys(const std::map<std::string, std::string>& values, std::string interim_value);
   // Likewise, and applies `last_write` together with the deletion of the owner key.

@@ -73,8 +73,10 @@ struct OutboxEntry {
   // The entry is an `events.lost`. It replaces the call's entries from `first_lost_key` on, if that is set.
   uint64_t lost_count = 0;
   std::string first_lost_key;
+  // A former home of the call, which may have earlier entries. This one is delivered after those.
+  std::optional<uint16_t> awaited_cell_id;
 
-  RONDE_SERIALIZE(events, time, formatted_events, lost_count, first_lost_key)
+  RONDE_SERIALIZE(events, time, formatted_events, lost_count, first_lost_key, awaited_cell_id)
 };
 
 }  // namespace ronde

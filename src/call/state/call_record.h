@@ -278,19 +278,22 @@ struct CallHead {
   bool has_pending_moves = false;
   // The meeting's last leave or eviction, while the call has an active stream.
   std::optional<RecordedLeave> streamed_leave;
+  // The last event entry that has left the record before its delivery, until that is known. See
+  // `RouteEvents`.
+  std::optional<uint64_t> unretained_sequence;
   Bytes unknown_fields;
 
   // An active call has a timeout pending, so it needs a controller although no edge may report it.
   bool IsActive() const {
     return meeting_number != 0 || end_sequence != 0 || recording || pending_dial_count != 0 || meter ||
-           active_stream_count || first_held_sequence != 0 || has_pending_moves;
+           active_stream_count || first_held_sequence != 0 || has_pending_moves || unretained_sequence;
   }
   bool operator==(const CallHead&) const = default;
   RONDE_SERIALIZE(controller, sequence, settings_version, meeting_number, end_sequence, presence_time,
                   recording, stop_request_time, recent_results, expiry_time, closed_sessions, room_filter,
                   credentials, pending_dial_count, recent_leavers, generation_offset, is_metered, meter,
                   active_stream_count, first_held_sequence, dropped_results, settings_patch, id,
-                  has_pending_moves, streamed_leave)
+                  has_pending_moves, streamed_leave, unretained_sequence)
 };
 
 class CallRecord {

@@ -30,8 +30,10 @@ constexpr size_t kMaxDialogWriteSize = 256 << 10;
 constexpr size_t kMaxCommandCount = 100;
 // Bounds the memory of a call while the metadata store is unavailable.
 constexpr size_t kMaxRequestCount = 20'000;
-// The held events are examined again after this time.
-constexpr TimeDelta kEventCopyTimeout = 1s;
+// What waits for the copy is examined again after this time.
+constexpr TimeDelta kCopyTimeout = 1s;
+// While the record lacks events that may be undelivered. See `CallHead::unretained_sequence`.
+constexpr TimeDelta kOutboxPollInterval = 5s;
 
 Revision GetHeadRevision(const MetadataResponse& response) {
   return response.reads.at(0).empty() ? 0 : response.reads[0].front().revision;
@@ -228,9 +230,25 @@ Task<Result<bool>> CallStore::CommitCommands(const Reservation& reservation) {
     backoff_.Reset();
     WaitForCopyOfEvents();
     if (HasExpired()) co_return co_await DeleteHead();
+    if (committed_.head.unretained_sequence) {
+      if (context_.scheduler.GetNow() >= next_outbox_read_time_) {
+        const Result<bool> has_entries = co_await ReadOutbox();
+        co_return has_entries ? Result<bool>(true) : has_entries;
+      }
+      attempt_timer_.StartNoLaterThan(next_outbox_read_time_);
+    }
     co_return requests_.lower_bound(reservation.end_request_number) != requests_.end();
   }
-  const Result<bool> is_committed = co_await CommitBatch(batch);
+  std::vector<MetadataWrite> writes = CreateWrites(batch);
+  if (copier_ && is_usable_ &&
+      !copier_->CanCommit(writes, batch.changes.head.controller != committed_.head.controller)) {
+    Channel<Status> results;
+    copier_->WaitForCopy(committed_.head.sequence, context_.scheduler.GetNow() + kCopyTimeout,
+                         CallCopier::OnSilence::kEndTerm, results.CreateCallback());
+    const Status status = co_await results.Receive();
+    co_return status ? Result<bool>(true) : status.GetError();
+  }
+  const Result<bool> is_committed = co_await CommitBatch(batch, std::move(writes));
   if (!is_committed) co_return is_committed;
   if (!*is_committed) {
     context_.counters.Increment("call_commit_conflicts");
@@ -238,19 +256,17 @@ Task<Result<bool>> CallStore::CommitCommands(const Reservation& reservation) {
   }
   backoff_.Reset();
   for (const auto& [number, result] : batch.results) {
-    if (const auto request = requests_.extract(number))
-      AnswerRequest(std::move(request.mapped()), result, batch.copied_numbers.contains(number));
+    if (const auto request = requests_.extract(number)) AnswerRequest(std::move(request.mapped()), result);
   }
   co_return true;
 }
 
-void CallStore::AnswerRequest(Request request, const Result<CommandResult>& result, bool needs_copy) {
-  if (!copier_ || !result) return request.callback(result);
+void CallStore::AnswerRequest(Request request, const Result<CommandResult>& result) {
+  if (!copier_) return request.callback(result);
   const auto answer = [result, callback = std::move(request.callback)](const Status& status) {
     callback(status ? result : status.GetError());
   };
-  needs_copy || request.needs_copy ? copier_->WaitForCopy(request.deadline, answer)
-                                   : copier_->WaitBriefly(answer);
+  copier_->WaitForCopy(committed_.head.sequence, request.deadline, request.on_partner_silence, answer);
 }
 
 Result<CallRecord> CallStore::DecodeRecord(const MetadataResponse& response) {
@@ -263,6 +279,7 @@ Result<CallRecord> CallStore::DecodeRecord(const MetadataResponse& response) {
   if (!IsInherited(*copy, table)) return CallRecord();
   Result<CallRecord> record = DecodeCallReads(response, copy->head);
   copy_revision_ = GetKeyRevision(response.reads[2]);
+  lost_cell_id_ = copy->cell;
   lost_protection_ = table.FindCell(copy->cell)->protection;
   return record;
 }
@@ -282,7 +299,8 @@ InheritCall CallStore::CreateInheritance(uint64_t min_sequence) const {
           loss_time,
           CreateRecordingId(call_id_, loss_time, context_.scheduler.GenerateRandom()),
           min_sequence,
-          lost_protection_.takeover_time};
+          lost_protection_.takeover_time,
+          ToInteger(lost_cell_id_)};
 }
 
 Task<Result<MetadataResponse>> CallStore::ExecuteTransaction(MetadataTransaction transaction) {
@@ -409,13 +427,9 @@ CallStore::Batch CallStore::PrepareBatch(const Reservation& reservation) {
     if (entry->first >= reservation.end_request_number) break;
     CallCommand command = entry->second.create_command(working_);
     command.limits = reservation.limits;
-    const Epoch settings_version = working_.head.settings_version;
     Result<CommandResult> result = AddRequestedCommand(batch, command);
     if (!reservation.status && IsTenantRefusal(result)) result = reservation.status.GetError();
     batch.results.emplace(entry->first, std::move(result));
-    if (copier_ && ((command.id != 0 && !std::holds_alternative<Barrier>(command.action)) ||
-                    working_.head.settings_version != settings_version))
-      batch.copied_numbers.insert(entry->first);
     close_ended_sessions();
   }
   // A request that is not in this transaction waits for it too.
@@ -442,13 +456,19 @@ void CallStore::CompleteHead(Batch& batch) {
   if (!batch.needs_write && !HasObsoletePatch()) return;
   CallHead& head = working_.head;
   is_working_current_ = false;
-  // Another cell's copy is identified by its sequence.
-  if (!std::exchange(batch.needs_write, true)) ++head.sequence;
+  batch.needs_write = true;
   recent_results_.TakeResults(committed_.head, head, context_.scheduler.GetWallTime());
   const std::optional<SettingsPatch>& previous = committed_.head.settings_patch;
   head.settings_patch = CreateSettingsPatch(batch.changes.settings.has_value());
   if (previous && (!head.settings_patch || head.settings_patch->base_version != previous->base_version))
     batch.changes.settings = working_.settings;
+  // Another cell's copy is identified by its sequence. A takeover resets `first_held_sequence`.
+  if (head.sequence == committed_.head.sequence) {
+    CallHead unchanged_head = committed_.head;
+    unchanged_head.first_held_sequence = head.first_held_sequence;
+    if (head != unchanged_head || batch.changes.settings || !batch.changes.event_entries.empty())
+      ++head.sequence;
+  }
   batch.changes.head = head;
 }
 
@@ -473,7 +493,7 @@ std::optional<SettingsPatch> CallStore::CreateSettingsPatch(bool has_changed) {
 
 void CallStore::AddOutboxEntries(Batch& batch) {
   const bool has_events = batch.needs_write && !batch.changes.events.empty() && context_.HasWebhook(call_id_);
-  if (!has_events && working_.head.first_held_sequence == 0) return;
+  if (!has_events && working_.head.first_held_sequence == 0 && !working_.head.unretained_sequence) return;
   CallChanges changes{.head = working_.head};
   if (has_events) changes.events = batch.changes.events;
   const CellTable* table = copier_ ? &context_.home_claimer->GetTable() : nullptr;
@@ -486,17 +506,30 @@ void CallStore::AddOutboxEntries(Batch& batch) {
   is_working_current_ = false;
   changes.ApplyTo(working_);
   batch.changes.head = std::move(changes.head);
-  batch.changes.event_entries = std::move(changes.event_entries);
+  for (auto& [sequence, value] : changes.event_entries)
+    batch.changes.event_entries[sequence] = std::move(value);
   batch.needs_write = true;
 }
 
 void CallStore::WaitForCopyOfEvents() {
   const uint64_t sequence = committed_.head.first_held_sequence;
   if (sequence == 0 || std::exchange(is_waiting_for_copy_, true)) return;
-  copier_->ObserveCopy(sequence, context_.scheduler.GetNow() + kEventCopyTimeout, [this](const Status&) {
+  copier_->ObserveCopy(sequence, context_.scheduler.GetNow() + kCopyTimeout, [this](const Status&) {
     is_waiting_for_copy_ = false;
     ScheduleCommit();
   });
+}
+
+Task<Result<bool>> CallStore::ReadOutbox() {
+  const MetadataTransaction read{.reads = CreateOutboxReads(call_id_)};
+  const Result<MetadataResponse> response = co_await ExecuteTransaction(read);
+  if (!response) co_return response.GetError();
+  next_outbox_read_time_ = context_.scheduler.GetNow() + kOutboxPollInterval;
+  const std::optional<uint64_t> sequence = FindFirstUndeliveredSequence(call_id_, response->reads);
+  const CallHead& head = committed_.head;
+  delivered_end_sequence_ =
+      sequence.value_or(head.first_held_sequence != 0 ? head.first_held_sequence : head.sequence + 1);
+  co_return sequence.has_value();
 }
 
 Task<Result<std::vector<StoredRecording>>> CallStore::AddRecordingWrites(
@@ -562,19 +595,22 @@ Task<Result<bool>> CallStore::AddRestoredHomeClaim(MetadataTransaction& transact
   co_return false;
 }
 
-Task<Result<bool>> CallStore::CommitBatch(const Batch& batch) {
+std::vector<MetadataWrite> CallStore::CreateWrites(const Batch& batch) const {
+  if (copy_revision_ == 0)
+    return batch.needs_write ? CreateCallWrites(call_id_, committed_, batch.changes)
+                             : std::vector<MetadataWrite>();
+  // The copy has the sessions' keys, and no index.
+  CallRecord stored = committed_;
+  stored.head = {};
+  stored.settings = {};
+  return CreateCallWrites(call_id_, stored, batch.changes);
+}
+
+Task<Result<bool>> CallStore::CommitBatch(const Batch& batch, std::vector<MetadataWrite> writes) {
   const CallChanges& changes = batch.changes;
   MetadataTransaction transaction = CreateTransaction();
   transaction.priority = batch.priority;
-  if (copy_revision_ != 0) {
-    // The copy has the sessions' keys, and no index.
-    CallRecord stored = committed_;
-    stored.head = {};
-    stored.settings = {};
-    transaction.writes = CreateCallWrites(call_id_, stored, changes);
-  } else if (batch.needs_write) {
-    transaction.writes = CreateCallWrites(call_id_, committed_, changes);
-  }
+  transaction.writes = std::move(writes);
   if (batch.needs_write && head_revision_ == 0) {
     const Status status = co_await AddHomeClaim(transaction);
     if (!status) co_return status.GetError();
@@ -605,16 +641,12 @@ Task<Result<bool>> CallStore::CommitBatch(const Batch& batch) {
   context_.counters.Increment("call_transactions");
   head_revision_ = response->revision;
   if (!transaction.reads.empty())
-    delivered_end_sequence_ = FindFirstUndeliveredSequence(call_id_, response->reads);
-  // A change of the controller alone, which a zone's loss causes for many calls, is not worth a copy.
-  const bool needs_copy = changes.head.meeting_number != committed_.head.meeting_number ||
-                          changes.head.recording != committed_.head.recording ||
-                          GetTenantCounts(working_).slot_count != GetTenantCounts(committed_).slot_count;
+    delivered_end_sequence_ = FindFirstUndeliveredSequence(call_id_, response->reads).value_or(0);
   changes.ApplyTo(committed_);
   if (!changes.closed_meters.empty() && context_.tenants != nullptr)
     context_.tenants->AnnounceClosedMeter(call_id_);
   if (std::exchange(copy_revision_, 0) != 0) context_.counters.Increment("calls_taken_over");
-  if (copier_) copier_->HandleCommit(transaction.writes, needs_copy);
+  if (copier_) copier_->HandleCommit(transaction.writes);
   needs_fence_ = false;
   unannounced_recording_ids_.clear();
   is_working_current_ = true;
@@ -657,12 +689,12 @@ Task<Status> CallStore::DeleteKeys() {
 }
 
 Task<Result<bool>> CallStore::DeleteHead() {
-  // After a takeover, the partner delivers the waiting events from its copy.
+  // After a takeover, the partner delivers the waiting events from its copy. Nor may the events of a regional
+  // ID's next home overtake them.
   if (copier_ && !committed_.event_entries.empty()) {
-    const MetadataTransaction read{.reads = CreateOutboxReads(call_id_)};
-    const Result<MetadataResponse> outbox = co_await ExecuteTransaction(read);
-    if (!outbox) co_return outbox.GetError();
-    if (!outbox->reads.at(0).empty()) {
+    const Result<bool> has_entries = co_await ReadOutbox();
+    if (!has_entries) co_return has_entries;
+    if (*has_entries) {
       deletion_retry_time_ = context_.scheduler.GetNow() + kHeadRetention;
       co_return true;
     }

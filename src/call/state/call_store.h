@@ -65,12 +65,10 @@ class CallStore {
     // At this time the request fails as `control_plane_unavailable`, with an unknown outcome.
     Timestamp deadline;
     // Runs once, never from inside `AddRequest`, unless the store is destroyed first. A refusal too reflects
-    // the current state.
+    // the current state. In a protected cell, it runs only once no takeover can lose that state.
     std::function<void(const Result<CommandResult>&)> callback;
     MetadataPriority priority = MetadataPriority::kNormal;
-    // The result waits for the partner cell's copy, as does that of a command with an ID or a change of the
-    // settings. Other results wait only briefly.
-    bool needs_copy = false;
+    CallCopier::OnSilence on_partner_silence = CallCopier::OnSilence::kEndTerm;
   };
   static constexpr size_t kMaxDueCount = 48;
 
@@ -117,7 +115,6 @@ class CallStore {
     size_t dialog_size = 0;  // In bytes.
     MetadataPriority priority = MetadataPriority::kNormal;
     std::map<uint64_t, Result<CommandResult>> results;  // By request number.
-    std::set<uint64_t> copied_numbers;                  // Of the requests that need the copy.
     std::map<uint64_t, std::string> outbox_entries;     // By sequence.
 
     bool IsFull() const;
@@ -144,7 +141,7 @@ class CallStore {
   // Returns the record without its sessions. `response` is that of `ReadRecord`.
   Result<CallRecord> DecodeRecord(const MetadataResponse& response);
   InheritCall CreateInheritance(uint64_t min_sequence) const;
-  void AnswerRequest(Request request, const Result<CommandResult>& result, bool needs_copy);
+  void AnswerRequest(Request request, const Result<CommandResult>& result);
   // Applies the due commands and the waiting requests to `working_`.
   Batch PrepareBatch(const Reservation& reservation);
   Result<CommandResult> AddCommand(Batch& batch, const CallCommand& command);
@@ -156,6 +153,8 @@ class CallStore {
   std::optional<SettingsPatch> CreateSettingsPatch(bool has_changed);
   // Schedules the commit that moves the held events to the outbox.
   void WaitForCopyOfEvents();
+  // Updates `delivered_end_sequence_`. Returns whether the outbox may still have an entry of the call.
+  Task<Result<bool>> ReadOutbox();
   // Adds the records that `edits` change to `transaction`, and returns them.
   Task<Result<std::vector<StoredRecording>>> AddRecordingWrites(const std::vector<RecordingEdit>& edits,
                                                                 MetadataTransaction& transaction);
@@ -164,8 +163,10 @@ class CallStore {
   // Adds what a transaction needs to keep the head of a backup. Returns false if it has deleted the call
   // instead, because that has had another home since.
   Task<Result<bool>> AddRestoredHomeClaim(MetadataTransaction& transaction);
+  // Returns those of the call's keys.
+  std::vector<MetadataWrite> CreateWrites(const Batch& batch) const;
   // Returns false if a condition did not hold.
-  Task<Result<bool>> CommitBatch(const Batch& batch);
+  Task<Result<bool>> CommitBatch(const Batch& batch, std::vector<MetadataWrite> writes);
   Task<Result<bool>> DeleteHead();
   // Deletes all keys of the call, unless its head has changed.
   Task<Status> DeleteKeys();
@@ -179,8 +180,9 @@ class CallStore {
   CallRecord committed_;
   CallRecord working_;  // `committed_` and the batch in flight.
   std::optional<Revision> head_revision_;
-  // While `committed_` is the copy of a lost cell's call: its revision, and that cell's protection.
+  // While `committed_` is the copy of a lost cell's call: its revision, and that cell.
   Revision copy_revision_ = 0;
+  CellId lost_cell_id_{};
   CellProtection lost_protection_;
   std::optional<CallCopier> copier_;  // In a deployment.
   Revision read_revision_ = 0;        // Of the metadata store at the last read.
@@ -198,6 +200,7 @@ class CallStore {
   bool needs_attempt_ = false;
   bool is_waiting_for_copy_ = false;
   uint64_t delivered_end_sequence_ = 0;  // See `EventRouting`.
+  Timestamp next_outbox_read_time_ = Timestamp::min();
   WriteBudget write_budget_;
   bool was_batch_full_ = false;
   size_t written_patch_size_ = 0;  // In bytes, since the settings' key was written.

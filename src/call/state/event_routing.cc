@@ -1,7 +1,9 @@
 #include "call/state/event_routing.h"
 
+#include <boost/algorithm/string/split.hpp>
 #include <charconv>
 
+#include "base/tenant.h"
 #include "call/state/call_keys.h"
 
 namespace ronde {
@@ -10,15 +12,11 @@ namespace {
 // Per transaction.
 constexpr size_t kMaxReleasedCount = 16;
 constexpr size_t kMaxReleasedSize = 256 << 10;
-// With the session keys of a commit, they fit one transaction of the copy, which a takeover cannot split.
 constexpr size_t kMaxRemovedCount = 2;
-// Of one call, while its receiver fails. Older entries wait for the return of a lost cell.
+// Of one call, while its receiver fails. It bounds the size of the two cells' etcd.
 constexpr size_t kMaxRetainedCount = 64;
-
-// A zone's loss adds this event to many calls. It reports no change, so it is not worth a copy.
-bool HasOnlyRecovery(const CallChanges& changes) {
-  return changes.events.size() == 1 && changes.events.front().type == CallEventType::kCallRecovered;
-}
+// Of one shard. With that many, any call may have entries in a further page.
+constexpr int kMaxReadPageCount = 32;
 
 void RemoveEntries(const CallRecord& record, CallChanges& changes, uint64_t delivered_end_sequence) {
   size_t removed_count = 0;
@@ -29,6 +27,7 @@ void RemoveEntries(const CallRecord& record, CallChanges& changes, uint64_t deli
     if (is_held || (sequence >= delivered_end_sequence && !is_surplus) || removed_count++ == kMaxRemovedCount)
       return;
     changes.event_entries[sequence] = std::nullopt;
+    if (sequence >= delivered_end_sequence) changes.head.unretained_sequence = sequence;
   }
 }
 
@@ -36,9 +35,10 @@ void RemoveEntries(const CallRecord& record, CallChanges& changes, uint64_t deli
 
 std::map<uint64_t, std::string> RouteEvents(const CallRecord& record, CallChanges& changes,
                                             const EventRouting& routing) {
+  if (changes.head.unretained_sequence < routing.delivered_end_sequence)
+    changes.head.unretained_sequence.reset();
   // A removal is copied too, so it waits for a commit that needs a copy anyway.
-  const bool needs_copy = !changes.events.empty() && !HasOnlyRecovery(changes);
-  if (needs_copy) RemoveEntries(record, changes, routing.delivered_end_sequence);
+  if (!changes.events.empty()) RemoveEntries(record, changes, routing.delivered_end_sequence);
 
   std::map<uint64_t, std::string> released_entries;
   uint64_t& first_held_sequence = changes.head.first_held_sequence;
@@ -55,9 +55,8 @@ std::map<uint64_t, std::string> RouteEvents(const CallRecord& record, CallChange
 
   const uint64_t sequence = changes.head.sequence;
   std::string value = OutboxFormat::Encode({changes.events});
-  if (first_held_sequence == 0 && needs_copy && !routing.is_copied(sequence)) first_held_sequence = sequence;
-  if (first_held_sequence != 0 || (needs_copy && routing.retains_events))
-    changes.event_entries[sequence] = value;
+  if (first_held_sequence == 0 && !routing.is_copied(sequence)) first_held_sequence = sequence;
+  if (first_held_sequence != 0 || routing.retains_events) changes.event_entries[sequence] = value;
   if (first_held_sequence == 0) released_entries[sequence] = std::move(value);
   return released_entries;
 }
@@ -65,17 +64,29 @@ std::map<uint64_t, std::string> RouteEvents(const CallRecord& record, CallChange
 std::vector<MetadataRange> CreateOutboxReads(const CallId& call_id) {
   const std::string outbox_prefix = GetOutboxPrefix(call_id);
   const std::string page_prefix = outbox_prefix.substr(0, GetOutboxShardPrefix(0).size()) + "~";
-  return {{outbox_prefix, true, "", 1}, {page_prefix, true, "", 1}};
+  return {{outbox_prefix, true, "", 1}, {page_prefix, true, "", kMaxReadPageCount}};
 }
 
-uint64_t FindFirstUndeliveredSequence(const CallId& call_id,
-                                      std::span<const std::vector<MetadataEntry>> reads) {
-  if (reads[0].empty() || !reads[1].empty()) return 0;
+std::optional<uint64_t> FindFirstUndeliveredSequence(const CallId& call_id,
+                                                     std::span<const std::vector<MetadataEntry>> reads) {
+  const auto has_tenant = [&](const MetadataEntry& page) {
+    return std::ranges::count(ParsePageTenants(page.value), GetTenant(call_id)) > 0;
+  };
+  if (std::ssize(reads[1]) == kMaxReadPageCount || std::ranges::any_of(reads[1], has_tenant)) return 0;
+  if (reads[0].empty()) return std::nullopt;
   const std::string_view text =
       std::string_view(reads[0].front().key).substr(GetOutboxPrefix(call_id).size());
   uint64_t sequence = 0;
   std::from_chars(text.data(), text.data() + text.size(), sequence, 16);
   return sequence;
+}
+
+std::vector<std::string> ParsePageTenants(std::string_view value) {
+  const size_t offset = value.find(' ');
+  const std::string names(offset != std::string_view::npos ? value.substr(offset + 1) : "");
+  std::vector<std::string> tenants;
+  boost::split(tenants, names, [](char character) { return character == ' '; });
+  return tenants;
 }
 
 }  // namespace ronde

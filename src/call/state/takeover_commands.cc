@@ -1,6 +1,8 @@
 // The move of a call from a lost cell to its partner.
 
+#include "call/state/call_keys.h"
 #include "call/state/transition.h"
+#include "cluster/membership/membership_keys.h"
 
 namespace ronde {
 namespace {
@@ -27,6 +29,32 @@ void ContinueInNewRecording(Transition& transition, const InheritCall& command) 
   transition.AddEvent(CallEventType::kRecordingStarted).recording_id = recording.id;
 }
 
+// The lost cell may have delivered none of the copy's events, and may have earlier ones that the copy lacks.
+void InheritEvents(Transition& transition, const InheritCall& command) {
+  const std::map<uint64_t, std::string>& entries = transition.record.event_entries;
+  const bool has_earlier_entries = transition.head.unretained_sequence.has_value();
+  transition.head.unretained_sequence.reset();
+  transition.head.first_held_sequence = entries.empty() ? 0 : entries.begin()->first;
+  if (!has_earlier_entries || entries.empty()) return;
+  // Webhook delivery stops at an entry that it cannot decode.
+  Result<OutboxEntry> entry = OutboxFormat::Decode(entries.begin()->second, "the first event entry");
+  if (!entry) return;
+  entry->awaited_cell_id = command.lost_cell_id;
+  transition.changes.event_entries[entries.begin()->first] = OutboxFormat::Encode(*entry);
+}
+
+// A dial has the cluster generation of its home, from which a restore is recognized.
+void InheritDials(Transition& transition, const InheritCall& command) {
+  const uint32_t lost_generation = GetGeneration(transition.record.head.controller.incarnation);
+  for (const auto& [id, stored] : transition.record.dials) {
+    if (!stored.progress.IsPending()) continue;
+    DialRecord dial = stored;
+    dial.generation =
+        stored.generation == lost_generation ? GetGeneration(command.controller.incarnation) : UINT32_MAX;
+    if (dial.generation != stored.generation) transition.changes.dials[id] = std::move(dial);
+  }
+}
+
 }  // namespace
 
 Status Apply(Transition& transition, const InheritCall& command) {
@@ -34,9 +62,8 @@ Status Apply(Transition& transition, const InheritCall& command) {
   head.controller = command.controller;
   head.sequence = std::max(head.sequence + kSequenceStep, command.min_sequence);
   head.generation_offset += command.lost_generation + 1;
-  // The lost cell may have delivered none of the copy's events.
-  head.first_held_sequence =
-      transition.record.event_entries.empty() ? 0 : transition.record.event_entries.begin()->first;
+  InheritEvents(transition, command);
+  InheritDials(transition, command);
   // An edge may have later settings, which were never confirmed. It replaces them with these.
   CallSettings& settings = transition.changes.settings.emplace(transition.record.settings);
   head.settings_version = settings.version = Epoch{transition.TakeSequence()};

@@ -9,9 +9,12 @@ namespace {
 EventQueue::Entry DescribeEntry(const std::string& key, const std::string& value, WallTime now) {
   const Result<OutboxEntry> entry = OutboxFormat::Decode(value, key);
   if (!entry) return {value, 1, now};
-  return {value, entry->events.size() + entry->formatted_events.size() + (entry->lost_count > 0 ? 1 : 0),
-          entry->events.empty() ? entry->time : entry->events.back().time, entry->lost_count,
-          entry->first_lost_key};
+  return {value,
+          entry->events.size() + entry->formatted_events.size() + (entry->lost_count > 0 ? 1 : 0),
+          entry->events.empty() ? entry->time : entry->events.back().time,
+          entry->lost_count,
+          entry->first_lost_key,
+          entry->awaited_cell_id};
 }
 
 }  // namespace
@@ -71,6 +74,7 @@ Result<EventQueue::Batch> EventQueue::CreateBatch(size_t max_event_count) const 
     if (batch.events.size() == max_event_count) break;
     // A later loss can still replace this one, and the receiver must not count both.
     if (entry.lost_count > 0 && !batch.events.empty()) break;
+    if (entry.awaited_cell_id && !batch.events.empty()) break;
     const Result<OutboxEntry> decoded = OutboxFormat::Decode(entry.value, key);
     if (!decoded && batch.events.empty()) return decoded.GetError();
     if (!decoded) break;

@@ -34,6 +34,7 @@ class EventQueue {
     // See `OutboxEntry`.
     uint64_t lost_count = 0;
     std::string first_lost_key;
+    std::optional<uint16_t> awaited_cell_id;
     // Where it is stored. At least one is set.
     bool is_in_metadata_store = false;
     std::shared_ptr<OutboxPage> page;
@@ -63,7 +64,7 @@ class EventQueue {
   void RemoveEntriesOfRemovedPages();
 
   // Returns the first `max_event_count` events. It ends before an entry that this release cannot decode, and
-  // fails if that is the first.
+  // fails if that is the first. Only its first entry can have an `awaited_cell_id`.
   Result<Batch> CreateBatch(size_t max_event_count) const;
   void AcknowledgeBatch(const Batch& batch);
   std::vector<std::string> DiscardEntries();

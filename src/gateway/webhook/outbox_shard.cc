@@ -2,10 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
-#include <boost/algorithm/string/split.hpp>
 #include <cstdlib>
 
 #include "base/tenant.h"
+#include "call/state/event_routing.h"
 #include "recording/writer/archive_writer.h"
 
 // See base/io/task.h for why no temporary is part of a co_await expression.
@@ -17,6 +17,8 @@ constexpr TimeDelta kMaxRetryDelay = 1min;
 
 // A queue with an older event is dropped.
 constexpr TimeDelta kMaxEventAge = 24h;
+// An entry waits for a former home until it has this age, so that its queue is not dropped for that cell.
+constexpr TimeDelta kMaxBlockedAge = kMaxEventAge - 1h;
 // Twice the joins and leaves of a call of 50,000.
 constexpr uint64_t kMaxEventsPerCall = 200'000;
 // About 300 MB of memory. Beyond it, each call of a tenant with at least an average backlog is limited to the
@@ -53,11 +55,7 @@ size_t CountNeededEntries(const std::shared_ptr<OutboxPage>& page) {
 }
 
 OutboxPage ParsePage(const RecordingId& page_id, const std::string& value) {
-  OutboxPage page{page_id, std::strtoull(value.c_str(), nullptr, 10)};
-  const size_t offset = value.find(' ');
-  const std::string names = offset != std::string::npos ? value.substr(offset + 1) : "";
-  boost::split(page.tenants, names, [](char character) { return character == ' '; });
-  return page;
+  return {page_id, std::strtoull(value.c_str(), nullptr, 10), ParsePageTenants(value)};
 }
 
 std::string FormatPage(uint64_t event_count, const std::set<std::string_view>& tenants) {
@@ -77,6 +75,16 @@ OutboxShard::OutboxShard(OutboxContext& context, std::string prefix)
       page_prefix_(prefix_ + '~'),
       maintenance_timer_(scheduler_, [this] { StartMaintenance(); }),
       tasks_(scheduler_) {}
+
+bool OutboxShard::MayHaveEntryBefore(const CallId& call_id, const std::string& key) const {
+  if (revision_ == 0 || IsLoading(call_id)) return true;
+  const auto call = calls_.find(call_id);
+  if (call == calls_.end()) return false;
+  const auto& entries = call->second.queue.GetEntries();
+  return !entries.empty() &&
+         (entries.begin()->first < key ||
+          (!entries.begin()->second.first_lost_key.empty() && entries.begin()->second.first_lost_key < key));
+}
 
 uint64_t OutboxShard::CountEvents() const {
   uint64_t event_count = 0;
@@ -157,12 +165,29 @@ void OutboxShard::RequestSend(const CallId& call_id) {
   context_.sender->WaitForCapacity(GetTenant(call_id), guard_.Bind([this, call_id] { SendBatch(call_id); }));
 }
 
+bool OutboxShard::AskFormerHome(const CallId& call_id) {
+  const Call& call = calls_.at(call_id);
+  const auto& [key, entry] = *call.queue.GetEntries().begin();
+  if (!entry.awaited_cell_id || !context_.check_former_home || key == call.unblocked_key ||
+      scheduler_.GetWallTime() - entry.time >= kMaxBlockedAge)
+    return false;
+  context_.check_former_home(*entry.awaited_cell_id, call_id, key,
+                             guard_.Bind([this, call_id, key = key](const Status& status) {
+                               if (status) calls_.at(call_id).unblocked_key = key;
+                               if (!status)
+                                 context_.recording.counters.Increment("webhook_former_home_waits");
+                               FinishBatch(call_id, {}, status);
+                             }));
+  return true;
+}
+
 void OutboxShard::SendBatch(const CallId& call_id) {
   Call& call = calls_.at(call_id);
   if (IsLoading(call_id) || call.queue.GetEntries().empty()) {
     call.is_sending = false;
     return;
   }
+  if (AskFormerHome(call_id)) return;
   Result<EventQueue::Batch> batch = call.queue.CreateBatch(WebhookSender::kMaxBatchSize);
   if (!batch) {
     spdlog::error("event=webhook_entry_unreadable call_id={} error={:?}", call_id, batch.GetError().message);

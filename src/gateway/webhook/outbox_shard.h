@@ -16,6 +16,9 @@ struct OutboxContext {
   KeyDeleter deleter;
   // Without it, the events only wait.
   std::optional<WebhookSender> sender;
+  // Calls back with success if that cell has no undelivered entry of the call before `key`. May be null.
+  std::function<void(uint16_t cell_id, const CallId&, const std::string& key, std::function<void(Status)>)>
+      check_former_home;
   // Of all shards, as of about a second ago.
   uint64_t event_count = 0;
   size_t call_count = 0;
@@ -40,6 +43,9 @@ class OutboxShard {
 
   // Ignores the keys of other shards.
   void ApplyChanges(const MetadataChanges& changes);
+  // False if the call certainly has no undelivered entry before `key`.
+  bool MayHaveEntryBefore(const CallId& call_id, const std::string& key) const;
+  const std::string& GetPrefix() const { return prefix_; }
   uint64_t CountEvents() const;
   void AddEventCounts(EventCounts& counts) const;
   size_t GetUnpagedSize() const;
@@ -52,6 +58,8 @@ class OutboxShard {
     EventQueue queue;
     // It waits for the sender's capacity, or for a response.
     bool is_sending = false;
+    // Of the last entry whose `awaited_cell_id` has delivered all earlier ones.
+    std::string unblocked_key;
     TimeDelta retry_delay{};
     Timestamp change_time;
     Timer send_timer;
@@ -62,6 +70,8 @@ class OutboxShard {
   std::vector<std::string> ListStoredKeys() const;
 
   void RequestSend(const CallId& call_id);
+  // Returns whether the call's first entry has to wait for an answer of a former home.
+  bool AskFormerHome(const CallId& call_id);
   void SendBatch(const CallId& call_id);
   void FinishBatch(const CallId& call_id, const EventQueue::Batch& batch, const Status& status);
 

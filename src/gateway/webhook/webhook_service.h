@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "cluster/cells/remote_cells.h"
 #include "gateway/webhook/outbox_shard.h"
 
 namespace ronde {
@@ -11,8 +12,9 @@ namespace ronde {
 class WebhookService {
  public:
   // The arguments must outlive this object. Without `receivers`, it only moves backlogs out of etcd.
+  // `cells` is null unless the cell is part of a deployment.
   WebhookService(RecordingContext& recording_context, MetadataStore& metadata_store,
-                 std::optional<WebhookReceivers> receivers);
+                 std::optional<WebhookReceivers> receivers, RemoteCells* cells = nullptr);
 
   uint64_t CountPendingEvents() const;
 
@@ -24,6 +26,9 @@ class WebhookService {
     std::optional<Registration> watch;
   };
 
+  struct OutboxProbe;
+
+  void AnswerProbe(const OutboxProbe& probe, std::function<void(Status)> callback);
   void AssignPartitions();
   void RunTick();
 
@@ -34,6 +39,7 @@ class WebhookService {
   bool is_started_ = false;
   Timer tick_timer_;
   Registration membership_observer_;
+  Registration probe_handler_;
 };
 
 }  // namespace ronde

@@ -165,7 +165,8 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeyRings
     webhooks_.emplace(
         recording_service_.GetContext(), membership.GetMetadataStore(),
         WebhookReceivers{
-            environment.webhook_transport, {config.webhook_url, config.webhook_secret}, keys.api_key});
+            environment.webhook_transport, {config.webhook_url, config.webhook_secret}, keys.api_key},
+        cell_services_ ? &cell_services_->remote_cells : nullptr);
   }
   if (environment.room_network != nullptr)
     rooms_.emplace(edge_, membership.GetMetadataStore(), *environment.room_network, keys.token_key,

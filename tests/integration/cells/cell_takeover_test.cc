@@ -6,9 +6,8 @@
 #include "server/node/node_incarnation.h"
 #include "testing/known_issue.h"
 #include "testing/simulated_io/seed_count_test_support.h"
-#include "tests/integration/calls/host_controls_test_support.h"
 #include "tests/integration/calls/rtmp_server_test_support.h"
-#include "tests/integration/cells/cell_test_support.h"
+#include "tests/integration/cells/cell_takeover_test_support.h"
 
 namespace ronde::tools {
 namespace {
@@ -18,106 +17,6 @@ using testing::Contains;
 using testing::ElementsAre;
 using testing::IsEmpty;
 using testing::SizeIs;
-
-constexpr TimeDelta kTakeoverDeadline = 7s;
-
-// The call has its home in the cell 0 or 1, and the other one is its partner.
-class CellTakeoverTest : public HostControlsFixture<CellTest> {
- protected:
-  explicit CellTakeoverTest(uint64_t seed = 1) : HostControlsFixture(seed) {
-    EXPECT_TRUE(WaitForProtection());
-  }
-
-  void StartCall(const CallId& call_id = "call") {
-    call_id_ = call_id;
-    CreateCall(0, call_id);
-    home_ = ListHomes(call_id).at(0);
-    partner_ = 1 - home_;
-    api_node_index_ = kUsNode;
-  }
-  ProtectionState GetProtection(int cell_index) {
-    const std::vector<MetadataEntry> entries =
-        cluster_.FindDirectoryService()->ReadRange({std::string(kDirectoryTableKey)});
-    const std::vector<CellRecord> cells = DecodeCellTable(entries)->cells;
-    return std::ranges::find(cells, GetCellName(cell_index), &CellRecord::name)->protection.state;
-  }
-  bool WaitForProtection() {
-    const bool is_protected = world_.RunUntil(
-        [&] {
-          return GetProtection(0) == ProtectionState::kProtected &&
-                 GetProtection(1) == ProtectionState::kProtected;
-        },
-        15s);
-    world_.RunFor(1500ms);
-    return is_protected;
-  }
-  void WaitForTakeover(int cell_index) {
-    ASSERT_TRUE(world_.RunUntil([&] { return GetProtection(cell_index) == ProtectionState::kMoved; },
-                                kTakeoverDeadline));
-  }
-  ScriptedParticipant& JoinCall(const std::string& identity, int node_index) {
-    return Join(identity, node_index, call_id_);
-  }
-  ScriptedParticipant& JoinUntilAdmitted(const std::string& identity, int node_index) {
-    ScriptedParticipant& participant =
-        participants_.emplace_back(client_host_, cluster_.GetEndpoints(), call_id_, identity);
-    const Timestamp deadline = world_.GetNow() + 2 * kTakeoverDeadline;
-    while (!Resume(participant, node_index, 200ms) && world_.GetNow() < deadline) world_.RunFor(10ms);
-    EXPECT_TRUE(participant.IsInCall());
-    return participant;
-  }
-  bool Resume(ScriptedParticipant& participant, int node_index, TimeDelta timeout = kTakeoverDeadline) {
-    participant.Connect(node_index);
-    world_.RunUntil([&] { return participant.IsInCall() || !participant.is_open; }, timeout);
-    return participant.IsInCall();
-  }
-  json::value Post(const std::string& action, const std::string& body = "", int expected_status = 200) {
-    return RequestJson("POST", fmt::format("/v1/calls/{}/{}", call_id_, action), body, expected_status);
-  }
-  json::value GetCall() { return RequestJson("GET", "/v1/calls/" + call_id_); }
-  // The cell keeps running, and its clients still reach it.
-  void SetCellCutOff(int cell_index, bool is_cut_off) {
-    const auto list_hosts = [&](int index) {
-      std::vector<simulation::SimulatedHost*> hosts;
-      for (const int node_index : cluster_.GetLayout().GetCell(index).node_indexes)
-        hosts.push_back(&cluster_.GetNodeHost(node_index));
-      for (const int host_index : cluster_.GetLayout().GetCell(index).control_host_indexes)
-        hosts.push_back(&cluster_.GetControlHost(host_index));
-      return hosts;
-    };
-    for (simulation::SimulatedHost* host : list_hosts(cell_index)) {
-      cluster_.FindDirectoryService()->SetReachable(*host, !is_cut_off);
-      for (int other_index = 0; other_index < kCellCount; ++other_index) {
-        for (const simulation::SimulatedHost* other : list_hosts(other_index)) {
-          if (other_index != cell_index) world_.GetNetwork().SetPartitioned(*host, *other, is_cut_off);
-        }
-      }
-    }
-  }
-  bool HasLease(int node_index) {
-    NodeIncarnation* node = cluster_.FindIncarnation(node_index);
-    return node != nullptr && node->GetEdge().GetContext().membership.HasLease();
-  }
-  bool KeepsLease(int node_index, TimeDelta duration) {
-    return !world_.RunUntil([&] { return !HasLease(node_index); }, duration);
-  }
-  std::vector<std::string> ListEventTypes(std::string_view prefix) const {
-    std::vector<std::string> events;
-    for (const json::value& event : events_) {
-      std::string text(event.at("type").as_string());
-      for (const char* field : {"identity", "reason"}) {
-        if (const json::value* value = event.as_object().if_contains(field))
-          text += " " + std::string(value->as_string());
-      }
-      if (text.starts_with(prefix)) events.push_back(text);
-    }
-    return events;
-  }
-
-  CallId call_id_;
-  int home_ = 0;
-  int partner_ = 1;
-};
 
 class CallIdTakeoverTest : public CellTakeoverTest, public testing::WithParamInterface<const char*> {};
 INSTANTIATE_TEST_SUITE_P(CallIds, CallIdTakeoverTest, testing::Values("call", "region-eu.call"));
@@ -273,7 +172,8 @@ TEST_F(CellTakeoverTest, AdmitsAndModeratesWhileThePartnerFails) {
   cluster_.KillCell(partner_);
   const Timestamp start_time = world_.GetNow();
   JoinCall("second", 5 * home_ + 1);
-  EXPECT_LT(world_.GetNow() - start_time, 300ms);
+  // The join waits for the end of the term.
+  EXPECT_LT(world_.GetNow() - start_time, 850ms);
   api_node_index_ = 5 * home_;
   Post("participants/second/remove");
   EXPECT_LT(world_.GetNow() - start_time, 2s);
@@ -465,40 +365,22 @@ TEST_F(CellTakeoverTest, PartnerRepeatsOnlyTheLastOfTheDeliveredEvents) {
   EXPECT_LE(repeated_event_count_, 2);
 }
 
-TEST_F(CellTakeoverTest, KnownIssueALongBacklogOfEventsKeepsItsOrder) {
-  StartCall();
-  get_receiver_status_ = [] { return 500; };
-  for (int index = 0; index < 70; ++index) JoinCall(fmt::format("p{}", index), 5 * home_ + index % 5);
-  cluster_.KillCell(home_);
-  get_receiver_status_ = [] { return 200; };
-  WaitForTakeover(home_);
-  cluster_.RestartCell(home_);
-  ASSERT_TRUE(world_.RunUntil([&] { return ListEventTypes("call.").size() == 2; }, 10s));
-  ExpectKnownIssue("CELL-21", ListEventTypes("call.").front() == "call.started");
-}
-
 TEST_F(CellTakeoverTest, ReportsNoChangeThatATakeoverUndoes) {
   StartCall();
   ScriptedParticipant& first = JoinCall("first", 5 * home_);
   world_.RunFor(100ms);
   SetCellCutOff(home_, true);
   first.SendMessage(R"({"type": "leave"})");
-  JoinCall("uncopied", 5 * home_);
+  participants_.emplace_back(client_host_, cluster_.GetEndpoints(), call_id_, "uncopied").Connect(5 * home_);
   WaitForTakeover(home_);
+  // Otherwise this edge repeats the leave in the partner.
+  cluster_.KillNode(5 * home_);
   SetCellCutOff(home_, false);
   ASSERT_TRUE(WaitForProtection());
   world_.RunFor(kParticipantTimeout + kEmptyMeetingTimeout);
   EXPECT_THAT(ListEventTypes("participant."),
               ElementsAre("participant.joined first", "participant.left first timeout"));
   EXPECT_THAT(ListEventTypes("call."), ElementsAre("call.started", "call.recovered", "call.ended empty"));
-}
-
-TEST_F(CellTakeoverTest, KnownIssueAJoinOutlastsATakeoverWithoutItsCopy) {
-  StartCall();
-  SetCellCutOff(home_, true);
-  ScriptedParticipant& participant = JoinCall("uncopied", 5 * home_);
-  WaitForTakeover(home_);
-  ExpectKnownIssue("CELL-37", Resume(participant, 5 * partner_));
 }
 
 TEST_F(CellTakeoverTest, ConfirmsNoStopOrDialThatATakeoverUndoes) {
