@@ -21,6 +21,11 @@ constexpr size_t kMaxHedgeCount = 2;
 // time.
 constexpr TimeDelta kGracePeriod = 6s;
 constexpr TimeDelta kLimiterPollInterval = 10ms;
+constexpr std::string_view kUnusedKey = "/ronde/unused";
+
+bool IsUrgentRead(const MetadataTransaction& transaction) {
+  return transaction.writes.empty() && transaction.priority == MetadataPriority::kUrgent;
+}
 
 }  // namespace
 
@@ -44,18 +49,29 @@ EtcdStore::EtcdStore(EventLoop& loop, std::vector<HostAddress> member_addresses,
       http_client_(loop, {{"hasleader", "true"}}, std::move(tls), HttpClient::Protocol::kGrpc) {}
 
 void EtcdStore::ExecuteTransaction(MetadataTransaction transaction, Callback callback) {
-  SendRequest(MakeTransactionRequest(transaction), transaction.writes.empty(),
-              [callback = std::move(callback)](const Result<HttpResponse>& response) {
-                callback(response ? ParseTransactionResponse(*response) : response.GetError());
-              });
+  // A member answers a transaction without operations from its own state, which may be outdated.
+  const bool needs_read = transaction.writes.empty() && transaction.reads.empty();
+  if (needs_read) transaction.reads.push_back({std::string(kUnusedKey)});
+  ResponseCallback parse_response = [needs_read,
+                                     callback = std::move(callback)](const Result<HttpResponse>& response) {
+    Result<MetadataResponse> result = response ? ParseTransactionResponse(*response) : response.GetError();
+    if (result && needs_read) result->reads.clear();
+    callback(std::move(result));
+  };
+  if (is_distant_ && IsUrgentRead(transaction))
+    return SendToAllMembers(MakeTransactionRequest(transaction), std::move(parse_response));
+  SendRequest(MakeTransactionRequest(transaction), transaction.writes.empty(), std::move(parse_response));
 }
 
 void EtcdStore::ExecuteBatch(std::vector<MetadataTransaction> transactions, BatchCallback callback) {
   const auto is_read_only = [](const MetadataTransaction& transaction) { return transaction.writes.empty(); };
-  SendRequest(MakeBatchRequest(transactions), std::ranges::all_of(transactions, is_read_only),
-              [callback = std::move(callback)](const Result<HttpResponse>& response) {
-                callback(response ? ParseBatchResponse(*response) : response.GetError());
-              });
+  ResponseCallback parse_response = [callback = std::move(callback)](const Result<HttpResponse>& response) {
+    callback(response ? ParseBatchResponse(*response) : response.GetError());
+  };
+  const bool has_only_reads = std::ranges::all_of(transactions, is_read_only);
+  if (is_distant_ && has_only_reads && std::ranges::any_of(transactions, IsUrgentRead))
+    return SendToAllMembers(MakeBatchRequest(transactions), std::move(parse_response));
+  SendRequest(MakeBatchRequest(transactions), has_only_reads, std::move(parse_response));
 }
 
 Registration EtcdStore::WatchPrefix(std::string prefix,
@@ -78,6 +94,24 @@ void EtcdStore::SendRequest(HttpRequest request, bool is_read_only, ResponseCall
       std::move(request), is_read_only, loop_.GetNow() + kTransactionTimeout, std::move(callback)}));
 }
 
+void EtcdStore::SendToAllMembers(HttpRequest request, ResponseCallback callback) {
+  const auto pending = std::make_shared<PendingRequest>(PendingRequest{
+      std::move(request), /*is_read_only=*/true, loop_.GetNow() + kTransactionTimeout, std::move(callback)});
+  const size_t current_index = member_index_;
+  StartAttempt(pending);
+  for (size_t index = 0; index < member_addresses_.size(); ++index) {
+    if (index == current_index || !limiter_.CanStartAttempt(/*is_read_only=*/true, GetLimiterGroup(index)))
+      continue;
+    // `StartAttempt` reports the errors, and repeats the read.
+    SendToMember(index, pending->message, /*is_read_only=*/true, kTransactionTimeout,
+                 [this, pending, index](const Result<HttpResponse>& response, bool) {
+                   if (!pending->callback || !response || response->status != 200) return;
+                   member_index_ = index;
+                   std::exchange(pending->callback, nullptr)(response);
+                 });
+  }
+}
+
 void EtcdStore::StartAttempt(const std::shared_ptr<PendingRequest>& request) {
   if (!request->callback) return;
   const bool is_hedge = request->running_attempt_count > 0;
@@ -85,6 +119,7 @@ void EtcdStore::StartAttempt(const std::shared_ptr<PendingRequest>& request) {
   if (!limiter_.CanStartAttempt(request->is_read_only, GetLimiterGroup(member_index_))) {
     if (is_hedge) return;
     loop_.ScheduleTask(loop_.GetNow() + kLimiterPollInterval, guard_.Bind([this, request] {
+      if (!request->callback) return;
       if (loop_.GetNow() + limiter_.GetSlowResponseTime() < request->deadline) return StartAttempt(request);
       std::exchange(request->callback, nullptr)(
           Error{ErrorCode::kUnavailable,

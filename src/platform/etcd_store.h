@@ -17,7 +17,8 @@ class EtcdWatch;
 class EtcdStore final : public BatchMetadataStore {
  public:
   // `member_addresses` holds the client addresses of the members and is not empty. With `is_distant`, a high
-  // response time is no sign of overload, so requests are hedged earlier and limited per member.
+  // response time is no sign of overload, so requests are hedged earlier and limited per member. An
+  // urgent read then goes to all members, so that a silent one delays neither it nor the write that follows.
   EtcdStore(EventLoop& loop, std::vector<HostAddress> member_addresses, std::optional<TlsClient> tls,
             bool is_distant = false);
 
@@ -34,6 +35,8 @@ class EtcdStore final : public BatchMetadataStore {
   using ResponseCallback = std::function<void(const Result<HttpResponse>&)>;
 
   void SendRequest(HttpRequest request, bool is_read_only, ResponseCallback callback);
+  // Sends a read to all members at once. The first that answers gets the later requests.
+  void SendToAllMembers(HttpRequest request, ResponseCallback callback);
   void StartAttempt(const std::shared_ptr<PendingRequest>& request);
   void SendToMember(size_t member_index, HttpRequest request, bool is_read_only, TimeDelta timeout,
                     HttpClient::Callback callback);

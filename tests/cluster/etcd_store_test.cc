@@ -234,6 +234,41 @@ TEST_F(EtcdStoreTest, SilentMemberOfADistantEtcdBlocksNoReadOfAnother) {
   EXPECT_GT(success_count, 0);
 }
 
+TEST_F(EtcdStoreTest, UrgentReadOfADistantEtcdGoesToEveryMember) {
+  std::deque<StalledMember> relays;
+  for (int index = 0; index < 2; ++index)
+    relays.emplace_back(loop, layout.etcd_client_addresses.at(index), tls);
+  EtcdStore distant_store(loop, {relays[0].GetAddress(), relays[1].GetAddress()}, std::nullopt,
+                          /*is_distant=*/true);
+  WriteWithRetries({"key", "value"});
+  bool has_response = false;
+  distant_store.ExecuteTransaction({.reads = {{"key"}}, .priority = MetadataPriority::kUrgent},
+                                   [&](const Result<MetadataResponse>&) { has_response = true; });
+  EXPECT_TRUE(loop.RunUntil(
+      [&] { return has_response && relays[0].relayed_call_count > 0 && relays[1].relayed_call_count > 0; },
+      kTimeout));
+}
+
+TEST_F(EtcdStoreTest, MemberWithoutAQuorumConfirmsNoCondition) {
+  WriteWithRetries({"key", "value"});
+  EtcdStore member_store(loop, {member_addresses[0]}, tls);
+  const auto check_condition = [&] {
+    std::optional<Result<MetadataResponse>> response;
+    member_store.ExecuteTransaction({.conditions = {{"absent", 0}}},
+                                    [&](Result<MetadataResponse> result) { response = std::move(result); });
+    RONDE_CHECK(loop.RunUntil([&] { return response.has_value(); }, kTimeout));
+    return *response;
+  };
+  Result<MetadataResponse> response = check_condition();
+  for (const Timestamp deadline = loop.GetNow() + kTimeout; !response && loop.GetNow() < deadline;)
+    response = check_condition();
+  ASSERT_TRUE(response);
+  EXPECT_TRUE(response->conditions_held);
+  EXPECT_TRUE(response->reads.empty());
+  for (int index = 1; index < kMemberCount; ++index) members[index].KillAndWait();
+  EXPECT_FALSE(check_condition());
+}
+
 TEST_F(EtcdStoreTest, ConnectionOutlivesTheTimeoutOfItsRequest) {
   HttpClient client(loop, {}, tls, HttpClient::Protocol::kGrpc);
   // Returns whether a request to a stopped member was sent, once the member has continued and answered.

@@ -1,4 +1,4 @@
-# AFTER-5: a healthy cell stopped when its partner and one member of a distant directory went silent (partly fixed)
+# AFTER-5: a healthy cell stopped when its partner and one member of a distant directory went silent (fixed in two steps)
 
 Found by a model tester. Release 0.3.0 has it too, and the shorter lease made it worse.
 
@@ -15,9 +15,10 @@ It also permitted two reads in flight for all members together, and a silent mem
 | Before, 300 ms | 1 of 1 | 2.80 s |
 | After, 150 ms | 1 of 5, in a single sample | 0.03 s |
 | After, 300 ms | 2 of 6, for 0.2 and 0.8 s | 0.14 s |
+| After the second fix, 300 ms | 0 of 6 | 0.03 s |
 
-**Still open.** At 300 ms, the hedge, the read and the write take 1.15 s, and begin with 1.2 to 1.6 s of the lease left. A lapse makes the clients reconnect, and leaves a marked gap in a recording.
+**Second fix.** At 300 ms, the hedge, the read and the write still took 1.15 s, and began with 1.2 to 1.6 s of the lease left. A read of the cell table now goes to all members at once, and the write to the one that has answered first.
 
-**Test.** `EtcdStoreTest.SilentMemberOfADistantEtcdBlocksNoReadOfAnother`.
+**Test.** `EtcdStoreTest.SilentMemberOfADistantEtcdBlocksNoReadOfAnother` and `UrgentReadOfADistantEtcdGoesToEveryMember`.
 
 **Cost.** An overloaded directory of three members can get three times as many parallel requests from each monitor. That case was not measured.

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "call/controller/call_sequence.h"
+#include "call/controller/home_check.h"
 #include "call/protocol/cell_placement.h"
 #include "call/protocol/controller_link.h"
 #include "call/protocol/refused_join_notice.h"
@@ -30,6 +31,17 @@ constexpr TimeDelta kReleaseMemoryDuration = 60s;
 
 Error MakeMovingError(const CallId& call_id) {
   return {ErrorCode::kUnavailable, fmt::format("the controller of call_id={} is moving", call_id)};
+}
+
+Task<Result<CallRecord>> ReadCallAtHome(const ControllerContext& context, HomeClaimer* home_claimer,
+                                        StoredCallRequest request) {
+  if (home_claimer != nullptr) {
+    const Task<Status> check = CheckHome(context, home_claimer->GetTable(), home_claimer->GetLease(),
+                                         request.call_id, request.needs_head);
+    const Status status = co_await check;
+    if (!status) co_return status.GetError();
+  }
+  co_return co_await ReadStoredCall(context, request.call_id);
 }
 
 }  // namespace
@@ -63,7 +75,7 @@ ControllerService::ControllerService(const ControllerContext& context, Recording
   registrations_.push_back(messenger.RegisterRequestHandler<StoredCallRequest>(
       [this](const MessageSender&, const StoredCallRequest& request, const auto& responder) {
         tasks_.AddTask(
-            ReadStoredCall(context_, request.call_id),
+            ReadCallAtHome(context_, store_context_.home_claimer, request),
             [responder, has_feed = audio_feeds_.HasFeed(request.call_id)](const Result<CallRecord>& record) {
               record ? responder(StoredCall{record->settings, record->head.recording.has_value(),
                                             record->head.active_stream_count, has_feed})

@@ -23,6 +23,8 @@ struct Entrant {
   CallId call_id;
   Participant participant;
   int forwarding_count = 0;
+  // False once a cached home of `call_id` has lacked the call.
+  bool may_use_cached_home = true;
 };
 
 void PreviewEntry(const EdgeContext& context, const Entrant& entrant, PreviewCallback callback);
@@ -67,6 +69,7 @@ void PreviewDestination(const EdgeContext& context, const Entrant& entrant, cons
   next.participant.entry_right = EntryRight::kInvited;
   next.participant.move_number = forwarding.move_number;
   ++next.forwarding_count;
+  next.may_use_cached_home = true;
   PreviewEntry(context, next,
                [preview, is_final = IsBreakoutOf(entrant.call_id, next.call_id),
                 callback = std::move(callback)](Result<CallPreview> destination) {
@@ -105,44 +108,55 @@ void CheckEntry(const EdgeContext& context, std::optional<CellId> remote_home, c
                });
 }
 
+void PreviewAtCurrentHome(const EdgeContext& context, Entrant entrant, PreviewCallback callback) {
+  context.remote_cells->InvalidateCachedHome(entrant.call_id);
+  entrant.may_use_cached_home = false;
+  PreviewEntry(context, entrant, std::move(callback));
+}
+
 void DescribeCall(const EdgeContext& context, const Entrant& entrant, std::optional<CellId> remote_home,
                   PreviewCallback callback) {
-  CallHomeNode(context, remote_home, SelectController(context.membership, entrant.call_id).id,
-               DescribeCallRequest{entrant.call_id}, kControllerTimeout,
-               [&context, remote_home, entrant,
-                on_preview = std::move(callback)](const Result<std::optional<CallDescription>>& call) {
-                 if (!call)
-                   return on_preview(Error{ErrorCode::kUnavailable, "the call's controller did not answer: " +
-                                                                        call.GetError().message});
-                 const std::optional<CallDescription>& description = *call;
-                 const bool has_redirects = !remote_home && context.placement == PlacementStrategy::kTogether;
-                 const auto callback = [&context, remote_home, entrant, on_preview,
-                                        participant_count = description ? description->listed_count : 0,
-                                        node = has_redirects ? FindCallNode(description) : std::nullopt,
-                                        has_audio_feed = description && description->audio_feed_start_time](
-                                           const StoredCall& stored, bool is_complete) {
-                   CallPreview preview = CreatePreview(entrant, participant_count, stored);
-                   preview.is_complete = is_complete;
-                   preview.has_audio_feed = has_audio_feed || stored.has_audio_feed;
-                   preview.call_node = node;
-                   CheckEntry(context, remote_home, entrant, stored.settings, std::move(preview), on_preview);
-                 };
-                 if (description && (description->summary.recording_id || !description->may_be_recorded)) {
-                   return callback({description->settings, description->summary.recording_id.has_value(),
-                                    description->active_stream_count},
-                                   /*is_complete=*/true);
-                 }
-                 CallHomeNode(context, remote_home, SelectController(context.membership, entrant.call_id).id,
-                              StoredCallRequest{entrant.call_id}, kStoreTimeout,
-                              [callback, known = description ? StoredCall{description->settings,
-                                                                          /*has_active_recording=*/true,
-                                                                          description->active_stream_count}
-                                                             : StoredCall{.has_active_recording = true}](
-                                  const Result<StoredCall>& stored) {
-                                // Without etcd the lobby opens, and the join is repeated until etcd returns.
-                                callback(stored ? *stored : known, stored.IsOk());
-                              });
-               });
+  CallHomeNode(
+      context, remote_home, SelectController(context.membership, entrant.call_id).id,
+      DescribeCallRequest{entrant.call_id}, kControllerTimeout,
+      [&context, remote_home, entrant,
+       on_preview = std::move(callback)](const Result<std::optional<CallDescription>>& call) {
+        if (!call)
+          return on_preview(Error{ErrorCode::kUnavailable,
+                                  "the call's controller did not answer: " + call.GetError().message});
+        const std::optional<CallDescription>& description = *call;
+        const bool has_redirects = !remote_home && context.placement == PlacementStrategy::kTogether;
+        const auto callback = [&context, remote_home, entrant, on_preview,
+                               participant_count = description ? description->listed_count : 0,
+                               node = has_redirects ? FindCallNode(description) : std::nullopt,
+                               has_audio_feed = description && description->audio_feed_start_time](
+                                  const StoredCall& stored, bool is_complete) {
+          CallPreview preview = CreatePreview(entrant, participant_count, stored);
+          preview.is_complete = is_complete;
+          preview.has_audio_feed = has_audio_feed || stored.has_audio_feed;
+          preview.call_node = node;
+          CheckEntry(context, remote_home, entrant, stored.settings, std::move(preview), on_preview);
+        };
+        if (description && (description->summary.recording_id || !description->may_be_recorded)) {
+          return callback({description->settings, description->summary.recording_id.has_value(),
+                           description->active_stream_count},
+                          /*is_complete=*/true);
+        }
+        CallHomeNode(
+            context, remote_home, SelectController(context.membership, entrant.call_id).id,
+            StoredCallRequest{entrant.call_id, entrant.may_use_cached_home}, kStoreTimeout,
+            [&context, entrant, on_preview, callback,
+             known = description
+                         ? StoredCall{description->settings,
+                                      /*has_active_recording=*/true, description->active_stream_count}
+                         : StoredCall{.has_active_recording = true}](const Result<StoredCall>& stored) {
+              if (!stored && IsWrongHome(stored.GetError()) && entrant.may_use_cached_home &&
+                  context.remote_cells != nullptr)
+                return PreviewAtCurrentHome(context, entrant, on_preview);
+              // Without etcd the lobby opens, and the join is repeated until etcd returns.
+              callback(stored ? *stored : known, stored.IsOk());
+            });
+      });
 }
 
 void PreviewEntry(const EdgeContext& context, const Entrant& entrant, PreviewCallback callback) {

@@ -6,6 +6,7 @@
 #include "call/home/home_claim.h"
 #include "call/home/run_for_each.h"
 #include "call/state/call_copy.h"
+#include "call/state/call_keys.h"
 
 // See base/io/task.h for why no temporary is part of a co_await expression.
 namespace ronde {
@@ -55,8 +56,14 @@ Task<Result<CellCallPage>> DirectoryRebuilder::ListLocalCalls(CellCallRequest re
         request.lists_copies ? CallCopyFormat::Decode(entry.value, entry.key) : CallCopy();
     if (!copy) co_return copy.GetError();
     const CallId call_id = entry.key.substr(prefix.size());
-    if (GetRegionOfCall(call_id).empty() && (!request.lists_copies || IsInherited(*copy, table)))
-      page.call_ids.push_back(call_id);
+    if (!GetRegionOfCall(call_id).empty() || (request.lists_copies && !IsInherited(*copy, table))) continue;
+    page.call_ids.push_back(call_id);
+    if (request.lists_copies) {
+      if (table.FindCell(copy->cell)->protection.partner_generation != context_.GetGeneration())
+        page.backup_sequences[call_id] = copy->head.sequence;
+    } else if (IsHeadFromBackup(entry, context_.GetGeneration())) {
+      page.backup_sequences[call_id] = CallHeadFormat::Decode(entry.value, entry.key)->sequence;
+    }
   }
   if (std::ssize(entries) == kPageSize) page.next_start_after = entries.back().key;
   co_return page;
@@ -70,9 +77,15 @@ Task<Status> DirectoryRebuilder::CollectCalls(CellId cell_id, Homes& homes, Stor
     if (!page) co_return MakeCellError(context_.GetTable(), cell_id, page.GetError());
     if (page->table.version > table.version) table = page->table;
     for (const CallId& call_id : page->call_ids) {
-      if (const CellId home = homes.try_emplace(call_id, cell_id).first->second; home != cell_id) {
+      Home candidate{cell_id};
+      if (page->backup_sequences.contains(call_id))
+        candidate.backup_sequence = page->backup_sequences.at(call_id);
+      Home& home = homes.try_emplace(call_id, candidate).first->second;
+      if (home.backup_sequence) {
+        if (!candidate.backup_sequence || candidate.backup_sequence > home.backup_sequence) home = candidate;
+      } else if (!candidate.backup_sequence && home.cell_id != cell_id) {
         co_return Error{ErrorCode::kConflict, fmt::format("call_id={} is in cell={} and in cell={}", call_id,
-                                                          table.cells.at(ToInteger(home)).name,
+                                                          table.cells.at(ToInteger(home.cell_id)).name,
                                                           table.cells.at(ToInteger(cell_id)).name)};
       }
     }
@@ -99,6 +112,17 @@ Task<Status> DirectoryRebuilder::WriteKeys(const std::map<std::string, std::opti
   co_return co_await RunForEach(transactions, kConcurrency, commit);
 }
 
+Task<Status> DirectoryRebuilder::ProvideTable(uint64_t directory_version, Revision revision) {
+  const std::string copy_key(kCellTableCopyKey);
+  const Result<MetadataResponse> read = co_await ReadKey(context_.metadata_store, copy_key);
+  const Result<StoredCellTable> copy = read ? DecodeCellTable(read->reads.at(0)) : read.GetError();
+  if (!copy) co_return copy.GetError();
+  if (copy->version <= directory_version) co_return kOk;
+  const std::map<std::string, std::optional<std::string>> values{
+      {std::string(kDirectoryTableKey), CellTableFormat::Encode(*copy)}};
+  co_return co_await WriteKeys(values, revision);
+}
+
 Task<Result<size_t>> DirectoryRebuilder::RebuildDirectory() {
   const std::string damage_key(kDirectoryDamageKey);
   const std::string table_key(kDirectoryTableKey);
@@ -110,6 +134,9 @@ Task<Result<size_t>> DirectoryRebuilder::RebuildDirectory() {
   if (!started->conditions_held)
     co_return Error{ErrorCode::kConflict, "no cell has found that the directory has lost data"};
   const Result<StoredCellTable> restored = DecodeCellTable(started->reads.at(0));
+  const uint64_t restored_version = restored ? restored->version : 0;
+  Status status = co_await ProvideTable(restored_version, started->revision);
+  if (!status) co_return status.GetError();
 
   // A newer copy of the table can name further cells.
   StoredCellTable table{0, context_.GetTable().GetCells()};
@@ -120,7 +147,7 @@ Task<Result<size_t>> DirectoryRebuilder::RebuildDirectory() {
     Status result = kOk;
     for (const CellRecord& cell : cells) {
       if (!CanHaveCalls(cell)) continue;
-      const Status status = co_await CollectCalls(cell.id, homes, table);
+      status = co_await CollectCalls(cell.id, homes, table);
       if (result) result = status;
     }
     if (!result && version == table.version) co_return result.GetError();
@@ -132,7 +159,7 @@ Task<Result<size_t>> DirectoryRebuilder::RebuildDirectory() {
     cell.protection.state = ProtectionState::kNone;
     cell.protection.term += kVersionStep;
   }
-  table.version = std::max(table.version, restored ? restored->version : 0) + kVersionStep;
+  table.version = std::max(table.version, restored_version) + kVersionStep;
   table.cells.front().rebuild_revision = started->revision;
 
   std::map<std::string, std::optional<std::string>> values;
@@ -142,12 +169,12 @@ Task<Result<size_t>> DirectoryRebuilder::RebuildDirectory() {
     if (!entries) co_return entries.GetError();
     for (const MetadataEntry& entry : *entries) values[entry.key];
   }
-  for (const auto& [call_id, cell_id] : homes) {
+  for (const auto& [call_id, home] : homes) {
     for (const MetadataWrite& write :
-         CreateClaimWrite(call_id, table.cells[ToInteger(cell_id)], 0, true).writes)
+         CreateClaimWrite(call_id, table.cells[ToInteger(home.cell_id)], 0, true).writes)
       values[write.key] = write.value;
   }
-  Status status = co_await WriteKeys(values, started->revision);
+  status = co_await WriteKeys(values, started->revision);
   if (!status) co_return status.GetError();
 
   // Each counter exceeds all that its cell has seen, since the version exceeds that of each earlier rebuild.

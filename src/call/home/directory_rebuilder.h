@@ -10,8 +10,10 @@ struct CellCallPage {
   std::vector<CallId> call_ids;
   // Absent in the last page.
   std::optional<std::string> next_start_after;
+  // Of those calls that a restore has brought back, and that the cell has not claimed since.
+  std::map<CallId, uint64_t> backup_sequences;
 
-  RONDE_SERIALIZE(table, call_ids, next_start_after)
+  RONDE_SERIALIZE(table, call_ids, next_start_after, backup_sequences)
 };
 
 // To any node of a cell. The first page also aborts the cell's claims in progress.
@@ -42,11 +44,19 @@ class DirectoryRebuilder {
   }
 
  private:
-  using Homes = std::map<CallId, CellId>;
+  struct Home {
+    CellId cell_id{};
+    // See `CellCallPage::backup_sequences`. Any other cell's state of the call precedes that of a backup, and
+    // of two backups the later one does.
+    std::optional<uint64_t> backup_sequence;
+  };
+  using Homes = std::map<CallId, Home>;
 
   Task<Result<CellCallPage>> ListLocalCalls(CellCallRequest request);
   // Adds the cell's calls to `homes`, and replaces `table` with a newer copy.
   Task<Status> CollectCalls(CellId cell_id, Homes& homes, StoredCellTable& table);
+  // Gives the closed directory this cell's table if that is newer, for the cells that have lost theirs.
+  Task<Status> ProvideTable(uint64_t directory_version, Revision revision);
   // Each write is conditional on the damage key's `revision`.
   Task<Status> WriteKeys(const std::map<std::string, std::optional<std::string>>& values, Revision revision);
 

@@ -67,7 +67,9 @@ HomeDirectory::HomeDirectory(const HomeContext& context)
 std::optional<CellId> HomeDirectory::FindCachedHome(const CallId& call_id) const {
   const auto entry = cache_.find(call_id);
   if (entry == cache_.end() || entry->second.expiry_time <= context_.scheduler.GetNow()) return std::nullopt;
-  return context_.GetTable().FindSuccessor(entry->second.cell_id);
+  const CellId cell_id = context_.GetTable().FindSuccessor(entry->second.cell_id);
+  if (context_.GetTable().FindCell(cell_id)->state == CellState::kRetired) return std::nullopt;
+  return cell_id;
 }
 
 void HomeDirectory::CacheHome(const CallId& call_id, CellId cell_id) {

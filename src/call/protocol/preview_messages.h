@@ -21,8 +21,9 @@ struct StoredCallRequest {
   using Response = StoredCall;
 
   CallId call_id;
+  bool needs_head = false;  // See `CheckHome`.
 
-  RONDE_SERIALIZE(call_id)
+  RONDE_SERIALIZE(call_id, needs_head)
 };
 
 // What a join would get now.

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/io/await_transaction.h"
+#include "cluster/cells/monitor_probe.h"
 #include "cluster/cells/table_update.h"
 
 // See base/io/task.h for why no temporary is part of a co_await expression.
@@ -21,6 +22,13 @@ constexpr TimeDelta kRetryInterval = 50ms;
 constexpr TimeDelta kReleaseAllowance = 1s;
 // One attempt for each monitor. Attempts are counted so that a pause of this node ends no protection.
 constexpr int kMinFailureCount = 5;
+// A renewal delays the fence although its grant is lost. So after this many without an answer, one for each
+// monitor, a node renews only at a monitor that it hears.
+constexpr int kMaxUnansweredCount = 5;
+
+// In the cell's etcd: the latest term that is known to end without a takeover.
+constexpr std::string_view kReleasedTermKey = "/ronde/cells/released-term";
+using ReleasedTermFormat = RecordFormat<uint32_t, 1>;
 
 }  // namespace
 
@@ -33,6 +41,8 @@ CellLease::CellLease(Scheduler& scheduler, Messenger& messenger, MembershipAgent
       directory_(directory),
       counters_(counters),
       table_observer_(table.AddObserver([this] { HandleTableChange(); })),
+      release_watch_(membership.GetMetadataStore().WatchPrefix(
+          std::string(kReleasedTermKey), std::bind_front(&CellLease::HandleStoredRelease, this))),
       tasks_(scheduler) {
   UpdateLimit();
   tasks_.AddTask(ReadFirstTerm(), [this](bool) { tasks_.AddTask(RenewLease()); });
@@ -106,6 +116,7 @@ Task<bool> CellLease::RenewLease() {
   size_t monitor_index = 0;
   int failure_count = 0;
   while (true) {
+    StoreRelease();
     // The remains of a cell that can serve nobody must not keep its calls from moving.
     if (FindProtection() == nullptr || !membership_.HasNodeLease()) {
       failure_count = 0;
@@ -114,7 +125,7 @@ Task<bool> CellLease::RenewLease() {
       continue;
     }
     const Timestamp send_time = scheduler_.GetNow();
-    SendRenewal(monitor_index);
+    unanswered_count_ < kMaxUnansweredCount ? SendRenewal(monitor_index) : ProbeMonitor(monitor_index);
     co_await SleepFor(scheduler_, kAttemptInterval);
     if (expiry_time_ >= send_time + kCellLeaseDuration - kMaxRecentWriteAge) {
       failure_count = 0;
@@ -132,21 +143,39 @@ Task<bool> CellLease::RenewLease() {
   }
 }
 
-void CellLease::SendRenewal(size_t monitor_index) {
-  const CellLeaseRenewal renewal{table_.GetSelf().id, protection_->term, /*is_short=*/true};
+const SocketAddress* CellLease::FindMonitorAddress(size_t monitor_index) {
   const CellRecord* partner = table_.FindCell(protection_->partner);
   if (partner == nullptr) {
     renewal_error_ = "the cell table lacks the partner";
-    return;
+    return nullptr;
   }
-  const std::vector<SocketAddress>& addresses = partner->monitor_addresses;
-  messenger_.Call(addresses[monitor_index % addresses.size()], renewal, kRenewalTimeout,
+  return &partner->monitor_addresses[monitor_index % partner->monitor_addresses.size()];
+}
+
+void CellLease::ProbeMonitor(size_t monitor_index) {
+  const SocketAddress* address = FindMonitorAddress(monitor_index);
+  if (address == nullptr) return;
+  messenger_.Call(*address, MonitorProbe(), kRenewalTimeout,
+                  guard_.Bind([this, monitor_index](const Status& status) {
+                    if (!HasMonitorAnswered(status)) return;
+                    unanswered_count_ = 0;
+                    if (FindProtection() != nullptr && membership_.HasNodeLease()) SendRenewal(monitor_index);
+                  }));
+}
+
+void CellLease::SendRenewal(size_t monitor_index) {
+  const SocketAddress* address = FindMonitorAddress(monitor_index);
+  if (address == nullptr) return;
+  ++unanswered_count_;
+  const CellLeaseRenewal renewal{table_.GetSelf().id, protection_->term, /*is_short=*/true};
+  messenger_.Call(*address, renewal, kRenewalTimeout,
                   guard_.Bind(std::bind_front(&CellLease::HandleGrant, this, renewal, scheduler_.GetNow())));
 }
 
 void CellLease::HandleGrant(const CellLeaseRenewal& renewal, Timestamp send_time,
                             const Result<CellLeaseGrant>& grant) {
   renewal_error_ = grant ? "" : grant.GetError().message;
+  if (HasMonitorAnswered(grant)) unanswered_count_ = 0;
   if (!grant) return;
   if (grant->is_released) released_term_ = std::max(released_term_, renewal.term);
   if (protection_ && protection_->term == renewal.term) {
@@ -156,13 +185,34 @@ void CellLease::HandleGrant(const CellLeaseRenewal& renewal, Timestamp send_time
   UpdateLimit();
 }
 
+void CellLease::HandleStoredRelease(const MetadataChanges& changes) {
+  if (changes.IsEmpty()) return;
+  stored_release_revision_ = GetKeyRevision(changes.updated);
+  const Result<uint32_t> term =
+      changes.updated.empty() ? uint32_t{0}
+                              : ReleasedTermFormat::Decode(changes.updated[0].value, changes.updated[0].key);
+  stored_released_term_ = term ? *term : 0;
+  released_term_ = std::max(released_term_, stored_released_term_);
+  UpdateLimit();
+}
+
+void CellLease::StoreRelease() {
+  if (released_term_ <= stored_released_term_ || std::exchange(is_storing_release_, true)) return;
+  const std::string key(kReleasedTermKey);
+  membership_.GetMetadataStore().ExecuteTransaction(
+      {.conditions = {{key, stored_release_revision_}},
+       .writes = {{key, ReleasedTermFormat::Encode(released_term_)}}},
+      guard_.Bind([this](const Result<MetadataResponse>&) { is_storing_release_ = false; }));
+}
+
 void CellLease::PrepareRelease() {
   if (std::exchange(is_preparing_release_, true)) return;
-  directory_.ExecuteTransaction({.reads = {{std::string(kDirectoryTableKey)}}},
-                                guard_.Bind([this](Result<MetadataResponse> response) {
-                                  is_preparing_release_ = false;
-                                  if (response) table_entries_ = std::move(response->reads.at(0));
-                                }));
+  directory_.ExecuteTransaction(
+      {.reads = {{std::string(kDirectoryTableKey)}}, .priority = MetadataPriority::kUrgent},
+      guard_.Bind([this](Result<MetadataResponse> response) {
+        is_preparing_release_ = false;
+        if (response) table_entries_ = std::move(response->reads.at(0));
+      }));
 }
 
 void CellLease::RequestRelease(std::string_view cause) {

@@ -33,6 +33,14 @@ class CellLease {
   void HandleTableChange();
   Task<bool> RenewLease();
   void SendRenewal(size_t monitor_index);
+  // Sends a renewal only once the monitor has answered a probe.
+  void ProbeMonitor(size_t monitor_index);
+  // Returns null if the table lacks the partner.
+  const SocketAddress* FindMonitorAddress(size_t monitor_index);
+  void HandleStoredRelease(const MetadataChanges& changes);
+  // Stores `released_term_` in the cell's etcd, for the nodes that can ask neither the partner nor the
+  // directory.
+  void StoreRelease();
   void HandleGrant(const CellLeaseRenewal& renewal, Timestamp send_time, const Result<CellLeaseGrant>& grant);
   // Reads the directory's table, so that a release takes only one transaction.
   void PrepareRelease();
@@ -49,12 +57,18 @@ class CellLease {
   std::optional<CellProtection> protection_;
   Timestamp expiry_time_ = Timestamp::min();
   uint32_t released_term_ = 0;
+  uint32_t stored_released_term_ = 0;
+  Revision stored_release_revision_ = 0;
+  bool is_storing_release_ = false;
+  // The renewals since the last answer of any monitor of the partner.
+  int unanswered_count_ = 0;
   bool is_releasing_ = false;
   bool is_preparing_release_ = false;
   // From `PrepareRelease`. A release uses them once.
   std::vector<MetadataEntry> table_entries_;
   std::string renewal_error_;
   Registration table_observer_;
+  Registration release_watch_;
   TaskSet tasks_;
   CallbackGuard guard_;
 };

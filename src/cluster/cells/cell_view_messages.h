@@ -46,8 +46,10 @@ struct CellViewNotice {
 
   CellId cell{};
   ViewVersion version{};
+  // Present if the round trip to `cell` has changed.
+  std::optional<TimeDelta> round_trip;
 
-  RONDE_SERIALIZE(cell, version)
+  RONDE_SERIALIZE(cell, version, round_trip)
 };
 
 struct RemoteNodeAnswer {

@@ -5,6 +5,7 @@
 #include <ranges>
 #include <set>
 
+#include "cluster/cells/monitor_probe.h"
 #include "cluster/membership/rendezvous_hash.h"
 
 namespace ronde {
@@ -15,6 +16,10 @@ constexpr TimeDelta kMinPublicationInterval = 50ms;
 // Repairs what a partition or a restart has lost. It adds to the resume after a partition in which a
 // controller has moved.
 constexpr TimeDelta kPollInterval = 500ms;
+// Covers a handshake on the longest route.
+constexpr TimeDelta kProbeTimeout = 3 * kMaxRemoteRoundTrip;
+// The nodes are told of a larger change. Each timeout that depends on the round trip has more slack.
+constexpr TimeDelta kRoundTripTolerance = 20ms;
 
 // The nodes of a lost cell count as revoked, in a view that follows the last real one. They all register
 // again when the cell returns, which gives a later version still.
@@ -57,6 +62,8 @@ CellViewMirror::CellViewMirror(const CellRecord& cell, Scheduler& scheduler, Mes
       }));
   handlers_.push_back(messenger.RegisterHandler<CellViewSubscription>(
       std::bind_front(&CellViewMirror::HandleSubscription, this)));
+  handlers_.push_back(messenger.RegisterRequestHandler<MonitorProbe>(
+      [](const MessageSender&, const MonitorProbe&, const auto& responder) { responder(kOk); }));
   handlers_.push_back(messenger.RegisterRequestHandler<RemoteNodeQuery>(
       [this](const MessageSender&, const RemoteNodeQuery& query, const auto& responder) {
         responder(AnswerQuery(query));
@@ -87,13 +94,24 @@ void CellViewMirror::PollMonitors() {
     const std::vector<SocketAddress>& addresses = table_.FindCell(cell_id)->monitor_addresses;
     if (addresses.empty()) continue;
     View& view = views_[cell_id];
-    view.round_trip = kMaxRemoteRoundTrip;
-    for (const SocketAddress& address : addresses)
-      view.round_trip =
-          std::min(view.round_trip, messenger_.FindRoundTrip(address).value_or(view.round_trip));
-    SendToMonitor(addresses[poll_count_ % addresses.size()], CellViewPoll{view.version});
+    const SocketAddress& address = addresses[poll_count_ % addresses.size()];
+    SendToMonitor(address, CellViewPoll{view.version});
+    messenger_.Call(address, MonitorProbe(), kProbeTimeout,
+                    guard_.Bind([this, cell_id, send_time = scheduler_.GetNow()](const Status& status) {
+                      if (HasMonitorAnswered(status)) AddRoundTrip(cell_id, scheduler_.GetNow() - send_time);
+                    }));
     std::erase_if(view.subscribers, [this](const auto& entry) { return entry.second < scheduler_.GetNow(); });
   }
+}
+
+void CellViewMirror::AddRoundTrip(CellId cell_id, TimeDelta round_trip) {
+  View& view = views_[cell_id];
+  view.round_trips[view.sample_count++ % view.round_trips.size()] = std::min(round_trip, kMaxRemoteRoundTrip);
+  if (std::chrono::abs(view.GetRoundTrip() - view.announced_round_trip) <= kRoundTripTolerance) return;
+  view.announced_round_trip = view.GetRoundTrip();
+  messenger_.SendToMany(
+      view.subscribers | std::views::keys,
+      CellViewNotice{cell_id, GetServedVersion(table_, cell_id, view.version), view.announced_round_trip});
 }
 
 void CellViewMirror::HandleUpdate(const MessageSender& sender, const CellViewUpdate& update) {
@@ -141,7 +159,7 @@ Result<RemoteNodeAnswer> CellViewMirror::AnswerQuery(const RemoteNodeQuery& quer
   }
   const View& view = entry->second;
   RemoteNodeAnswer answer{.version = GetServedVersion(table_, query.cell, view.version),
-                          .round_trip = view.round_trip};
+                          .round_trip = view.GetRoundTrip()};
   if (IsLost(table_, query.cell)) return answer;
   const std::vector<NodeRecord>& candidates =
       view.schedulable_nodes.empty() ? view.nodes : view.schedulable_nodes;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <array>
+
 #include "base/io/timer.h"
 #include "cluster/cells/cell_table_follower.h"
 #include "cluster/cells/cell_view_messages.h"
@@ -23,15 +25,22 @@ class CellViewMirror {
     std::vector<NodeRecord> nodes;
     // Empty if all are, or none is.
     std::vector<NodeRecord> schedulable_nodes;
-    TimeDelta round_trip = kMaxRemoteRoundTrip;
+    // Of the last answered probes. They cover 2 s, so a route that has become longer shows within that time.
+    std::array<TimeDelta, 4> round_trips{kMaxRemoteRoundTrip, kMaxRemoteRoundTrip, kMaxRemoteRoundTrip,
+                                         kMaxRemoteRoundTrip};
+    size_t sample_count = 0;
+    TimeDelta announced_round_trip = kMaxRemoteRoundTrip;
     // The expiry of each local node's subscription.
     std::map<SocketAddress, Timestamp> subscribers;
+
+    TimeDelta GetRoundTrip() const { return std::ranges::min(round_trips); }
   };
 
   template <typename Message>
   void SendToMonitor(const SocketAddress& address, const Message& message);
   void PublishView();
   void PollMonitors();
+  void AddRoundTrip(CellId cell_id, TimeDelta round_trip);
   void HandleUpdate(const MessageSender& sender, const CellViewUpdate& update);
   void HandleSubscription(const MessageSender& sender, const CellViewSubscription& subscription);
   Result<RemoteNodeAnswer> AnswerQuery(const RemoteNodeQuery& query) const;
@@ -48,6 +57,7 @@ class CellViewMirror {
   NodeDirectory directory_;
   CellTableFollower table_follower_;
   std::vector<Registration> handlers_;
+  CallbackGuard guard_;
 };
 
 }  // namespace ronde

@@ -70,7 +70,7 @@ DirectoryGateway::DirectoryGateway(CellRecord cell, Scheduler& scheduler, Messen
       cell_store_(cell_store),
       directory_(directory),
       batcher_(scheduler, directory, counters, kWindowSize),
-      witness_(cell_.name, scheduler, cell_store, directory),
+      witness_(cell_.name, scheduler, messenger, cell_store, directory),
       timer_(scheduler, [this] { StartSynchronization(); }),
       probe_handler_(messenger.RegisterRequestHandler<DirectoryProbe>(
           [this](const MessageSender&, const DirectoryProbe& probe, const auto& responder) {
@@ -98,12 +98,8 @@ void DirectoryGateway::ForwardTransaction(MetadataTransaction transaction, Metad
 }
 
 void DirectoryGateway::ExecuteChecked(MetadataTransaction transaction, MetadataStore::Callback callback) {
-  witness_.AddChecks(transaction);
-  batcher_.AddTransaction(
-      std::move(transaction),
-      [counter = witness_.GetCounter(), callback = std::move(callback)](Result<MetadataResponse> response) {
-        callback(DirectoryWitness::CheckResponse(std::move(response), counter));
-      });
+  callback = witness_.AddChecks(transaction, std::move(callback));
+  batcher_.AddTransaction(std::move(transaction), std::move(callback));
 }
 
 Task<Result<MetadataResponse>> DirectoryGateway::AwaitChecked(MetadataTransaction transaction) {
@@ -126,6 +122,18 @@ void DirectoryGateway::StartSynchronization() {
   });
 }
 
+Task<bool> DirectoryGateway::CopyUncheckedTable() {
+  const std::string table_key(kDirectoryTableKey);
+  const Result<MetadataResponse> read = co_await ReadKey(directory_, table_key);
+  const Result<StoredCellTable> table = read ? DecodeCellTable(read->reads.at(0)) : read.GetError();
+  if (!table || std::ranges::count(table->cells, cell_.name, &CellRecord::name) == 0) co_return false;
+  const std::string copy_key(kCellTableCopyKey);
+  const MetadataTransaction write{.conditions = {{copy_key, 0}},
+                                  .writes = {{copy_key, CellTableFormat::Encode(*table)}}};
+  const Result<bool> is_written = co_await CommitTransaction(cell_store_, write);
+  co_return is_written && *is_written;
+}
+
 Task<Result<bool>> DirectoryGateway::SynchronizeTable() {
   const std::string copy_key(kCellTableCopyKey);
   const std::string table_key(kDirectoryTableKey);
@@ -133,9 +141,13 @@ Task<Result<bool>> DirectoryGateway::SynchronizeTable() {
   if (!copy_read) co_return copy_read.GetError();
   const Result<StoredCellTable> copy = DecodeCellTable(copy_read->reads.at(0));
   if (!copy) co_return copy.GetError();
+  witness_.SetCells(copy->cells);
   MetadataTransaction transaction{.reads = {{table_key}}};
   const Result<MetadataResponse> table_read = co_await AwaitChecked(transaction);
-  if (!table_read) co_return table_read.GetError();
+  if (!table_read) {
+    if (copy->cells.empty()) co_await CopyUncheckedTable();
+    co_return table_read.GetError();
+  }
   Result<StoredCellTable> table = DecodeCellTable(table_read->reads.at(0));
   if (!table) co_return table.GetError();
   if (table->version < copy->version) {

@@ -27,6 +27,9 @@ class DirectoryGateway {
   Task<Result<MetadataResponse>> AwaitChecked(MetadataTransaction transaction);
   void WatchTable();
   void StartSynchronization();
+  // For a cell whose etcd has no table, while the directory is closed. The rebuild needs this cell's nodes,
+  // and those need a table. One that is outdated does no more harm than that of a backup.
+  Task<bool> CopyUncheckedTable();
   // Returns false if another monitor has written first.
   Task<Result<bool>> SynchronizeTable();
 

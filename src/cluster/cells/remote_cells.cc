@@ -47,7 +47,7 @@ RemoteCells::RemoteCells(Scheduler& scheduler, Messenger& messenger, Membership&
       maintenance_timer_(scheduler, [this] { RunMaintenance(); }),
       notice_handler_(messenger.RegisterHandler<CellViewNotice>(
           [this](const MessageSender& sender, const CellViewNotice& notice) {
-            GetCell(notice.cell).view->HandleNotice(sender.address, notice.version);
+            GetCell(notice.cell).view->HandleNotice(sender.address, notice.version, notice.round_trip);
           })),
       announcement_handler_(messenger.RegisterHandler<HomeAnnouncement>(
           [this](const MessageSender&, const HomeAnnouncement& message) {

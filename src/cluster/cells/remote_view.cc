@@ -61,7 +61,9 @@ std::optional<NodeIdentity> RemoteView::SelectNode(const std::string& key) {
   return entry->second.node;
 }
 
-void RemoteView::HandleNotice(const SocketAddress& monitor_address, ViewVersion version) {
+void RemoteView::HandleNotice(const SocketAddress& monitor_address, ViewVersion version,
+                              std::optional<TimeDelta> round_trip) {
+  round_trip_ = round_trip.value_or(round_trip_);
   if (version <= version_) return;
   version_ = version;
   const auto monitor = std::ranges::find(monitor_addresses_, monitor_address);

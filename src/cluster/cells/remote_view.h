@@ -32,7 +32,8 @@ class RemoteView {
   // Returns no value during the first lookup, and while the cell has no node.
   std::optional<NodeIdentity> SelectNode(const std::string& key);
 
-  void HandleNotice(const SocketAddress& monitor_address, ViewVersion version);
+  void HandleNotice(const SocketAddress& monitor_address, ViewVersion version,
+                    std::optional<TimeDelta> round_trip);
   void RemoveUnusedEntries();
 
   ViewVersion GetVersion() const { return version_; }

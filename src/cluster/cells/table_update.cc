@@ -9,7 +9,8 @@ Task<Result<CellRecord>> UpdateCellTable(DirectoryClient& directory, CellId cell
                                          std::vector<MetadataEntry> table_entries) {
   const std::string key(kDirectoryTableKey);
   if (table_entries.empty()) {
-    Result<MetadataResponse> response = co_await ReadKey(directory, key);
+    const MetadataTransaction read{.reads = {{key}}, .priority = MetadataPriority::kUrgent};
+    Result<MetadataResponse> response = co_await AwaitTransaction(directory, read);
     if (!response) co_return response.GetError();
     table_entries = std::move(response->reads.at(0));
   }
@@ -24,7 +25,8 @@ Task<Result<CellRecord>> UpdateCellTable(DirectoryClient& directory, CellId cell
     ++table.version;
     const MetadataTransaction change{.conditions = {{key, GetKeyRevision(table_entries)}},
                                      .writes = {{key, CellTableFormat::Encode(table)}},
-                                     .reads = {{key}}};
+                                     .reads = {{key}},
+                                     .priority = MetadataPriority::kUrgent};
     Result<MetadataResponse> response = co_await AwaitTransaction(directory, change);
     if (!response) co_return response.GetError();
     if (response->conditions_held) co_return table.cells[ToInteger(cell_id)];

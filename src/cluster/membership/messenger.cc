@@ -127,6 +127,10 @@ std::vector<SocketAddress> Messenger::SelectIndirectRoutes(const SocketAddress& 
   AppendCandidates(candidates, search_round, indirect_routes);
   if (!is_remote && search_round >= kFirstFallbackRound)
     AppendCandidates(fallback_indirect_routes_, search_round + self_index, indirect_routes);
+  // If the whole link between two cells has failed, only a node of a third one reaches both.
+  if (is_remote && search_round >= kFirstFallbackRound)
+    AppendCandidates(transport_->ListActiveRemotePeers(), search_round - kFirstFallbackRound,
+                     indirect_routes);
   return indirect_routes;
 }
 

@@ -12,6 +12,8 @@ constexpr BackoffPolicy kSlowPeerBackoff{.initial_delay = 100ms, .max_delay = 1s
 // Gives the peer the time to probe the direct path too. Otherwise each side would follow the other back to
 // the indirect route forever.
 constexpr TimeDelta kDirectHoldTime = 500ms;
+// An edge reports to its call's controller more often.
+constexpr TimeDelta kMaxActivePacketAge = 3s;
 
 }  // namespace
 
@@ -43,6 +45,10 @@ void PathSelector::HandleDirectReply(Timestamp now) {
 
 bool PathSelector::HearsPeerDirectly(Timestamp now) const {
   return direct_packet_time_ > now - kStallTimeout - round_trip_;
+}
+
+bool PathSelector::IsDirectPathActive(Timestamp now) const {
+  return !indirect_route_ && !IsStalled(now) && direct_packet_time_ > now - kMaxActivePacketAge;
 }
 
 void PathSelector::HandleIndirectRouteReply(const SocketAddress& indirect_route, bool does_peer_hear_directly,

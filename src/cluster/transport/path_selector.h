@@ -44,6 +44,8 @@ class PathSelector {
                                 Timestamp now);
   void HandleDirectPacket(Timestamp now) { direct_packet_time_ = now; }
   bool HearsPeerDirectly(Timestamp now) const;
+  // Whether the direct path has recently worked, so that this peer can be the indirect route to another.
+  bool IsDirectPathActive(Timestamp now) const;
   // The peer has selected `indirect route`, so it may not be receiving this side's acknowledgements.
   void HandleIndirectRoutePacket(const SocketAddress& indirect_route, Timestamp now);
 

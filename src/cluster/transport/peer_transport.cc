@@ -77,6 +77,18 @@ TimeDelta PeerTransport::GetRoundTrip(const SocketAddress& address) const {
   return link != links_.end() ? link->second->GetRoundTrip() : 0us;
 }
 
+std::vector<SocketAddress> PeerTransport::ListActiveRemotePeers() const {
+  std::vector<std::pair<TimeDelta, SocketAddress>> peers;
+  for (const auto& [address, link] : links_) {
+    if (link->GetRoundTrip() > 0us && link->GetPath().IsDirectPathActive(context_.scheduler.GetNow()))
+      peers.emplace_back(link->GetRoundTrip(), address);
+  }
+  std::ranges::sort(peers);
+  std::vector<SocketAddress> addresses(peers.size());
+  std::ranges::transform(peers, addresses.begin(), [](const auto& peer) { return peer.second; });
+  return addresses;
+}
+
 PeerLink* PeerTransport::FindLink(const SocketAddress& address) {
   auto link = links_.find(address);
   if (link == links_.end()) {

@@ -36,6 +36,8 @@ class PeerTransport {
   void MarkAsRemote(const SocketAddress& address);
   // Zero unless `address` has that mark.
   TimeDelta GetRoundTrip(const SocketAddress& address) const;
+  // Returns the addresses with that mark whose direct paths are active, nearest first.
+  std::vector<SocketAddress> ListActiveRemotePeers() const;
 
   // Without a selector, this process searches for no indirect routes, but follows and serves those of others.
   void SetIndirectRouteSelector(PeerContext::IndirectRouteSelector selector) {

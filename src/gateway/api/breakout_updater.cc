@@ -66,6 +66,7 @@ Task<Result<typename Request::Response>> BreakoutUpdater::SendToHome(Request req
   using Response = typename Request::Response;
   const TimeDelta timeout = std::is_same_v<Request, StoredCallRequest> ? kReadTimeout : kChangeTimeout;
   for (int attempt_count = 1;; ++attempt_count) {
+    if constexpr (std::is_same_v<Request, StoredCallRequest>) request.needs_head = attempt_count == 1;
     std::optional<CellId> remote_home;
     if (remote_cells_ != nullptr) {
       Channel<Result<std::optional<CallHome>>> homes;

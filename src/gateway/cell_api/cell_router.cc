@@ -239,14 +239,19 @@ CellRouter::Response CellRouter::StopRecording(HttpRequest original, std::string
 }
 
 CellRouter::Response CellRouter::SearchCells(HttpRequest original, std::string id) {
-  const auto cached = cells_by_recording_.find(id);
-  if (cached != cells_by_recording_.end() &&
-      context_.GetTable().FindCell(cached->second)->state != CellState::kRetired)
-    co_return co_await forwarder_.RunInCell(cached->second, original);
   // Without an ID, the request is for a call's history, whose absence is a conflict.
   const auto is_absent = [&](const Result<HttpResponse>& response) {
     return response && (response->status == 404 || (id.empty() && response->status == 409));
   };
+  if (const auto cached = cells_by_recording_.find(id);
+      cached != cells_by_recording_.end() &&
+      context_.GetTable().FindCell(cached->second)->state != CellState::kRetired) {
+    const CellId cell_id = cached->second;
+    Result<HttpResponse> response = co_await forwarder_.RunInCell(cell_id, original);
+    // Only all cells together show an absence.
+    if (!is_absent(response)) co_return response;
+    cells_by_recording_.erase(id);
+  }
   Result<HttpResponse> result = co_await forwarder_.RunInCell(context_.GetSelf().id, original);
   if (!is_absent(result) && !IsUnknown(result)) co_return result;
   using Answer = std::pair<CellId, Result<HttpResponse>>;
@@ -267,7 +272,8 @@ CellRouter::Response CellRouter::SearchCells(HttpRequest original, std::string i
       continue;
     }
     if (cells_by_recording_.size() == kMaxCachedRecordingCount) cells_by_recording_.clear();
-    if (!id.empty() && response->status == 200) cells_by_recording_[id] = cell_id;
+    // A stop is also answered by the cell that has only the recording's continuation.
+    if (!id.empty() && original.method == "GET" && response->status == 200) cells_by_recording_[id] = cell_id;
     co_return response;
   }
   co_return result;

@@ -1,9 +1,8 @@
 #include "gateway/cell_api/request_forwarder.h"
 
-#include "base/io/await_transaction.h"
-#include "call/controller/command_client.h"
-#include "call/state/call_copy.h"
-#include "call/state/call_keys.h"
+#include <fmt/format.h>
+
+#include "call/controller/home_check.h"
 
 // See base/io/task.h for why no temporary is part of a co_await expression.
 namespace ronde {
@@ -129,38 +128,16 @@ Result<std::string> RequestForwarder::TakePart(uint64_t body_id, uint64_t offset
   return part;
 }
 
-Task<Status> RequestForwarder::CheckHome(RequiredCall call) {
-  const MetadataTransaction read{
-      .reads = {{GetCallKey(kCallHeadPrefix, call.call_id)}, {GetCallKey(kCallCopyPrefix, call.call_id)}}};
-  const Result<MetadataResponse> response = co_await AwaitTransaction(context_.metadata_store, read);
-  if (const Status status = context_.lease.CheckHeld(); !status)
-    co_return MakeCellError(context_.GetTable(), context_.GetSelf().id, status.GetError());
-  // Without etcd no head is deleted, and the route decides what it can still answer.
-  if (!response) co_return kOk;
-  if (!response->reads.at(0).empty()) {
-    if (!IsHeadFromBackup(response->reads[0].front(), context_.GetGeneration())) co_return kOk;
-  } else {
-    if (response->reads.at(1).empty())
-      co_return call.needs_head ? Status(MakeWrongHomeError(call.call_id)) : kOk;
-    const Result<CallCopy> copy = DecodeCallCopy(response->reads[1]);
-    if (!copy) co_return copy.GetError();
-    if (call.needs_head && !IsInherited(*copy, context_.GetTable()))
-      co_return MakeWrongHomeError(call.call_id);
-  }
-  // The routes would take the keys of a copy, or of a backup's call that has another home, for the call's.
-  const CommandRequest::Action claim = Barrier();
-  const ControllerContext controller_context{.scheduler = context_.scheduler,
-                                             .messenger = context_.messenger,
-                                             .membership = context_.membership,
-                                             .counters = context_.counters,
-                                             .metadata_store = &context_.metadata_store};
-  const Result<CommandResponse> claimed = co_await ExecuteCommand(controller_context, call.call_id, claim);
-  co_return claimed ? Status(kOk) : claimed.GetError();
-}
-
 Task<Result<HttpResponse>> RequestForwarder::RunLocally(HttpRequest request, RequiredCall call) {
   if (!call.call_id.empty()) {
-    const Status status = co_await CheckHome(call);
+    const ControllerContext controller_context{.scheduler = context_.scheduler,
+                                               .messenger = context_.messenger,
+                                               .membership = context_.membership,
+                                               .counters = context_.counters,
+                                               .metadata_store = &context_.metadata_store};
+    const Task<Status> check =
+        CheckHome(controller_context, context_.GetTable(), context_.lease, call.call_id, call.needs_head);
+    const Status status = co_await check;
     if (!status) co_return status.GetError();
   }
   Channel<HttpResponse> responses;

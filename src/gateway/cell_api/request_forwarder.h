@@ -30,7 +30,6 @@ class RequestForwarder {
 
  private:
   Task<Result<HttpResponse>> RunLocally(HttpRequest request, RequiredCall call);
-  Task<Status> CheckHome(RequiredCall call);
   // Keeps `body` for the requests of its parts, and returns its ID.
   Result<uint64_t> HoldBody(std::string body);
   Result<std::string> TakePart(uint64_t body_id, uint64_t offset);

@@ -17,7 +17,7 @@ struct CellServices {
                MetadataStore& metadata_store, Counters& counters, CellTable& table,
                const std::vector<SocketAddress>& monitor_addresses)
       : remote_cells(scheduler, messenger, membership, table, monitor_addresses),
-        directory_client(scheduler, messenger, monitor_addresses, counters),
+        directory_client(scheduler, messenger, monitor_addresses, table, counters),
         lease(scheduler, messenger, membership, table, directory_client, counters),
         context{scheduler,      messenger,        membership,   counters,
                 metadata_store, directory_client, remote_cells, lease},
