@@ -325,6 +325,8 @@ Result<BenchResult> RunBench(RunPlan plan, const BenchOptions& options, const Pr
                  "several regions need a cluster that the run starts, not --server"};
   if (plan.workload.cluster.node_packet_rate)
     return Error{ErrorCode::kInvalidArgument, "cluster.node_packet_rate needs `ronde simulate`"};
+  if (plan.workload.cluster.cell_skew > 0s)
+    return Error{ErrorCode::kInvalidArgument, "cluster.cell_skew_s needs `ronde simulate`"};
   RunHistory history(std::move(plan), RunMode::kBench);
   RemoveMediaOutsideSample(options.media_share, history, ListCallsNamedByEvents(history.plan),
                            options.max_media_client_count);

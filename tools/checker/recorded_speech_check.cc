@@ -154,10 +154,14 @@ class SpeechInspector {
                     : GetMaxSpeechTransitTime(call_.cluster));
     if (time < start_time_ || arrival_time > recording_.stop_request_time) return std::nullopt;
     std::optional<ParticipantId> current_id;
+    bool is_edge_distant = false;
     for (const ConnectionRecord& connection : client.connections) {
       if (heard_packets_.contains({connection.participant_id, packet.packet_number}))
         return connection.participant_id;
-      if (connection.joined_time && *connection.joined_time <= time) current_id = connection.participant_id;
+      if (!connection.joined_time || *connection.joined_time > time) continue;
+      current_id = connection.participant_id;
+      is_edge_distant =
+          call_.cluster.GetLayout().GetRegionOfNode(connection.node_id) != call_.GetRegion(index);
     }
     const bool is_moderated =
         std::ranges::any_of(call_.history.moderations, [&](const ModerationRecord& moderation) {
@@ -167,8 +171,16 @@ class SpeechInspector {
                   (event.action == EventAction::kEndCall &&
                    std::ranges::count(call_.call.client_indexes, moderation.client_index) > 0));
         });
-    return !has_link_fault && !is_moderated && IsSpeechDelivered(call_.cluster, client, time) ? current_id
-                                                                                              : std::nullopt;
+    return !has_link_fault && !is_moderated && IsSpeechDelivered(call_.cluster, client, time) &&
+                   !(is_edge_distant && IsLostBetweenRegions(packet))
+               ? current_id
+               : std::nullopt;
+  }
+
+  // Only a simulation knows that.
+  bool IsLostBetweenRegions(const SentSpeechRecord& packet) const {
+    const std::optional<std::vector<uint32_t>>& timestamps = call_.history.simulation.distant_rtp_timestamps;
+    return timestamps && !std::ranges::binary_search(*timestamps, packet.rtp_timestamp);
   }
 
   // A gap without a cause makes a complete recording `incomplete`.

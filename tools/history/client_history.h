@@ -102,8 +102,9 @@ struct TileRecord {
 struct SentSpeechRecord {
   RunTime capture_time{};
   uint32_t packet_number = 0;
+  uint32_t rtp_timestamp = 0;
 
-  RONDE_SERIALIZE(capture_time, packet_number)
+  RONDE_SERIALIZE(capture_time, packet_number, rtp_timestamp)
 };
 
 struct ReceivedSpeechRecord {

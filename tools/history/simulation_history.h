@@ -53,8 +53,10 @@ struct SimulationHistory {
   std::vector<uint32_t> faulted_call_indexes;
   std::vector<NodeLoadRecord> node_loads;
   std::vector<MetadataLoadRecord> metadata_loads;
+  // Of the RTP packets that have reached a node from a client in another region, ascending.
+  std::optional<std::vector<uint32_t>> distant_rtp_timestamps;
 
-  RONDE_SERIALIZE(late_media_calls, faulted_call_indexes, node_loads, metadata_loads)
+  RONDE_SERIALIZE(late_media_calls, faulted_call_indexes, node_loads, metadata_loads, distant_rtp_timestamps)
 };
 
 }  // namespace ronde::tools

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "tools/loadgen/cell_clocks.h"
+
 namespace ronde::tools {
 namespace {
 
@@ -52,7 +54,7 @@ void ApiClient::SendRequest(const Request& request, const Callback& callback) {
                                                                  Result<HttpResponse> response) {
         const bool has_succeeded = response && response->status == 200;
         if (request.on_attempt) request.on_attempt(node_index, send_time, has_succeeded);
-        if (has_succeeded) return callback(std::move(response->body));
+        if (has_succeeded) return callback(RemoveClockOffset(endpoints_, std::move(response->body)));
         const Timestamp retry_time = scheduler_.GetNow() + kRetryDelay;
         if (retry_time < request.deadline) {
           scheduler_.ScheduleTask(retry_time, guard_.Bind([=, this] { SendRequest(request, callback); }));

@@ -60,9 +60,9 @@ void AudioSender::SendPacket() {
   packet->audio_level = is_speech ? kSpeechLevel : kSilentAudioLevel;
   const auto write_payload = sends_voice_ ? WriteVoicePayload : WriteSpeechPayload;
   packet->payload = is_speech ? write_payload({participant_id_, ++packet_number_}) : WriteDtxPayload();
-  if (is_speech) history_.sent_speech.push_back({capture_time_, packet_number_});
   const auto rtp_ticks =
       static_cast<uint32_t>((capture_time_ + GetClockDrift()) * GetRtpClockRate(MediaKind::kAudio) / 1s);
+  if (is_speech) history_.sent_speech.push_back({capture_time_, packet_number_, rtp_offset_ + rtp_ticks});
   connection_->SendFrame(track_index_, 0, packet, rtp_offset_ + rtp_ticks);
 
   capture_time_ += kSpeechPacketInterval;

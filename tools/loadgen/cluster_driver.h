@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -16,6 +17,9 @@ struct ClusterEndpoints {
   ClusterKeys keys;
   std::vector<SocketAddress> sip_addresses;   // Indexed by node.
   std::vector<SocketAddress> etcd_addresses;  // Only for measuring etcd; may be empty.
+  // How far the clock of the cell that has a recording is from the run's. Null unless a simulation has skewed
+  // the cells.
+  std::function<TimeDelta(const std::string& recording_id)> get_clock_offset;
 };
 
 // The faults that a run can inject into a cluster, real or simulated. Nodes, control hosts and cells

@@ -21,7 +21,8 @@ void RegionConditions::ComputeLinks() {
       Link& link = links_.emplace_back(base.round_trip / 2, 0us, base.loss_percent / 100);
       for (const auto& [event_index, event] : faults_) {
         if (!event->AffectsRegionLink(source, destination)) continue;
-        link.is_blocked |= event->action == EventAction::kPartitionRegion;
+        link.is_blocked |= event->action == EventAction::kPartitionRegion &&
+                           (!event->is_one_way || destination == event->region_index);
         link.jitter = std::max(link.jitter, event->jitter);
         link.loss_probability = std::max(link.loss_probability, event->loss_percent / 100);
       }

@@ -15,7 +15,7 @@ RandomRegions::RandomRegions(simulation::RandomSource& random)
           {{2}, {3}, {1, 1}, {2, 1}, {2, 1}, {1, 2}, {2, 2}, {1, 1, 1}, {2, 1, 1}, {1, 2, 1}})) {}
 
 std::string RandomRegions::DrawTables() {
-  std::string text;
+  std::string text = fmt::format("cell_skew_s = {}\n", DrawChoice({0, 1, 10, 60}));
   for (size_t index = 0; index < cell_counts_.size(); ++index) {
     text += fmt::format("\n[[regions]]\nname = {:?}\ncells = {}\nnodes = {}\n", kRegionNames.at(index),
                         cell_counts_[index], kNodesPerCell * cell_counts_[index]);
@@ -60,7 +60,7 @@ std::string RandomRegions::DrawEventKeys(EventAction action, bool may_narrow) {
     case EventAction::kKillCell:
       return region_key + cell_key;
     case EventAction::kPartitionRegion:
-      return region_key;
+      return region_key + fmt::format("one_way = {}\n", random_.GenerateBoolean(0.3));
     case EventAction::kImpairRegionLink: {
       const size_t peer_index =
           (index + 1 + random_.GenerateBelow(cell_counts_.size() - 1)) % cell_counts_.size();

@@ -16,6 +16,7 @@ class RandomRegions {
   // `random` must outlive this object.
   explicit RandomRegions(simulation::RandomSource& random);
 
+  // The text continues the table `cluster`.
   std::string DrawTables();
   // The keys of a call group whose members are usually in several regions, or all in one.
   std::string DrawGroupKeys(bool can_span_regions);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "recording/catalog/catalog_format.h"
 #include "tools/speech_stamp/speech_stamp.h"
 
 namespace ronde::tools {
@@ -38,6 +39,18 @@ std::function<ResourceUsage()> CreateResourceMeter(simulation::SimulatedHost& ho
   return std::bind_front(&simulation::HostResources::MeasureResources, host.GetResources());
 }
 
+// Two offsets often differ by the whole `skew`.
+TimeDelta DrawClockOffset(Scheduler& scheduler, TimeDelta skew) {
+  return skew * (static_cast<int>(scheduler.GenerateRandom() % 3) - 1) / 2;
+}
+
+void DrawStartRevision(Scheduler& scheduler, simulation::SimulatedMetadataService& service) {
+  constexpr std::array<Revision, 4> kRevisions = {1, 1000, 1'000'000, 100'000'000};
+  service.SetAvailable(false);
+  service.RestoreSnapshot({kRevisions[scheduler.GenerateRandom() % kRevisions.size()]});
+  service.SetAvailable(true);
+}
+
 }  // namespace
 
 SimulatedCluster::SimulatedCluster(simulation::SimulatedWorld& world, const WorkloadCluster& config,
@@ -65,6 +78,19 @@ SimulatedCluster::SimulatedCluster(simulation::SimulatedWorld& world, const Work
   }
   for (int index = 0; index < layout_.CountControlHosts(); ++index)
     hosts_.push_back(&GetControlPlane(index).GetHost(index % kWorkloadControlHostCount));
+  for (int cell_index = 0; config.cell_skew && cell_index < layout_.CountCells(); ++cell_index) {
+    const DeploymentLayout::Cell& cell = layout_.GetCell(cell_index);
+    const TimeDelta offset = DrawClockOffset(operator_host_, *config.cell_skew);
+    for (const int index : cell.node_indexes) {
+      hosts_[index]->StepWallClock(offset);
+      cell_clock_offsets_.push_back(offset);
+    }
+    for (const int index : cell.control_host_indexes)
+      hosts_[config.node_count + index]->StepWallClock(offset);
+    DrawStartRevision(operator_host_, *metadata_services[cell_index]);
+  }
+  if (config.cell_skew)
+    endpoints_.get_clock_offset = std::bind_front(&SimulatedCluster::GetClockOffset, this);
   conditions_.emplace(world, layout_, hosts_, std::move(metadata_services));
   if (layout_.CountCells() > 1) directory_.emplace(operator_host_, layout_, conditions_->GetRegions());
   for (int cell_index = 0; directory_ && cell_index < layout_.CountCells(); ++cell_index) {
@@ -96,6 +122,14 @@ SimulatedCluster::~SimulatedCluster() {
     });
   }
   world_.RunFor(1us);
+}
+
+TimeDelta SimulatedCluster::GetClockOffset(const std::string& recording_id) {
+  for (int cell_index = 0; cell_index < layout_.CountCells(); ++cell_index) {
+    if (GetMetadataService(cell_index).GetEntries().contains(GetRecordKey(recording_id)))
+      return cell_clock_offsets_[layout_.GetCell(cell_index).node_indexes.front()];
+  }
+  return {};
 }
 
 NodeIncarnation* SimulatedCluster::FindIncarnation(int node_index) const {

@@ -43,6 +43,8 @@ class SimulatedCluster : public ClusterDriver {
   simulation::SimulatedMetadataService& GetMetadataService(int cell_index) {
     return control_planes_.at(cell_index).GetMetadataService();
   }
+  // By node: how far its cell's clock is from the run's. Empty without `WorkloadCluster::cell_skew`.
+  const std::vector<TimeDelta>& GetCellClockOffsets() const { return cell_clock_offsets_; }
   // Null with one cell.
   simulation::SimulatedMetadataService* FindDirectoryService() {
     return directory_ ? &directory_->GetService() : nullptr;
@@ -131,6 +133,7 @@ class SimulatedCluster : public ClusterDriver {
     TimeDelta clock_offset{};
   };
 
+  TimeDelta GetClockOffset(const std::string& recording_id);
   void StartNode(int node_index);
   SimulatedControlPlane& GetControlPlane(int host_index) {
     return control_planes_.at(DeploymentLayout::GetCellOfControlHost(host_index));
@@ -143,6 +146,7 @@ class SimulatedCluster : public ClusterDriver {
   const MediaSample* const sample_;
   WebhookTransportFactory create_webhook_transport_;
   ClusterEndpoints endpoints_;
+  std::vector<TimeDelta> cell_clock_offsets_;
   simulation::SimulatedHost& operator_host_;       // Never fails.
   std::vector<simulation::SimulatedHost*> hosts_;  // The nodes, then the control hosts.
   std::optional<ClusterConditions> conditions_;

@@ -8,6 +8,12 @@ namespace {
 // Across regions, etcd needs an election timeout of about ten round trips.
 constexpr TimeDelta kElectionDuration = 3s;
 
+// A TCP connection needs both directions.
+bool IsConnected(const RegionConditions& regions, int first_region, int second_region) {
+  return !regions.GetLink(first_region, second_region).is_blocked &&
+         !regions.GetLink(second_region, first_region).is_blocked;
+}
+
 }  // namespace
 
 SimulatedDirectory::SimulatedDirectory(simulation::SimulatedHost& timer_host, const DeploymentLayout& layout,
@@ -38,9 +44,9 @@ void SimulatedDirectory::SetClientCutOff(const simulation::SimulatedHost& host, 
 std::optional<TimeDelta> SimulatedDirectory::FindQuorumDelay(int region_index) const {
   std::vector<TimeDelta> round_trips;
   for (int index = 0; index < DeploymentLayout::kDirectoryMemberCount && kill_count_ == 0; ++index) {
-    const RegionConditions::Link& link =
-        regions_.GetLink(region_index, layout_.GetRegionOfDirectoryMember(index));
-    if (!link.is_blocked) round_trips.push_back(2 * link.delay);
+    const int member_region = layout_.GetRegionOfDirectoryMember(index);
+    if (IsConnected(regions_, region_index, member_region))
+      round_trips.push_back(2 * regions_.GetLink(region_index, member_region).delay);
   }
   std::ranges::sort(round_trips);
   constexpr size_t kMajorityCount = DeploymentLayout::kDirectoryMemberCount / 2 + 1;
@@ -58,7 +64,8 @@ std::optional<int> SimulatedDirectory::FindCandidateRegion() const {
 void SimulatedDirectory::UpdateReachability(const Client& client) {
   const RegionConditions::Link& link = regions_.GetLink(client.region_index, leader_region_);
   service_.SetHostDelay(*client.host, link.delay);
-  service_.SetReachable(*client.host, !client.is_cut_off && !link.is_blocked);
+  service_.SetReachable(*client.host,
+                        !client.is_cut_off && IsConnected(regions_, client.region_index, leader_region_));
 }
 
 void SimulatedDirectory::UpdateAvailability() {

@@ -53,6 +53,15 @@ TEST_F(SimulatedRegionsTest, DelaysAndCutsNodesAndClientsByRegion) {
   EXPECT_EQ(MeasureDelay(client, 0), 40ms);
 }
 
+TEST_F(SimulatedRegionsTest, CutsOnlyTheInputOfARegionOneWay) {
+  const WorkloadEvent event{.action = EventAction::kPartitionRegion, .is_one_way = true, .region_index = 1};
+  ASSERT_TRUE(cluster_.SetDeploymentFault(event, 0, /*is_active=*/true));
+  EXPECT_FALSE(MeasureDelay(cluster_.GetNodeHost(0), 10));
+  EXPECT_EQ(MeasureDelay(cluster_.GetNodeHost(10), 0), 40ms);
+  EXPECT_FALSE(MeasureDirectoryLatency(10));
+  EXPECT_TRUE(MeasureDirectoryLatency(0));
+}
+
 TEST_F(SimulatedRegionsTest, ServesTheDirectoryOnTheSideOfItsMajority) {
   EXPECT_EQ(MeasureDirectoryLatency(0), 82ms);
   EXPECT_EQ(MeasureDirectoryLatency(10), 162ms);

@@ -9,6 +9,8 @@
 #include "base/io/webhook_transport.h"
 #include "server/node/node_incarnation.h"
 #include "tools/loadgen/call_pinner.h"
+#include "tools/loadgen/cell_clocks.h"
+#include "tools/simulator/distant_packet_recorder.h"
 #include "tools/simulator/fault_sampler.h"
 #include "tools/simulator/hosted_clients.h"
 #include "tools/simulator/load_model.h"
@@ -146,10 +148,13 @@ Status RunPlanInWorld(RunHistory& history, const SimulationOptions& options,
       is_sharded ? std::max<size_t>(1, std::min(history.clients.size() / kMinClientsPerHost, max_host_count) /
                                            region_count)
                  : 1;
+  DistantPacketRecorder distant_packet_recorder(world, cluster, history.simulation);
   std::deque<HostedClients> clients;
   for (int region_index = 0; region_index < region_count; ++region_index) {
     for (size_t host_index = 0; host_index < host_count; ++host_index) {
-      clients.emplace_back(cluster.AddClientHost(region_index), cluster.GetEndpoints(), sample, history,
+      simulation::SimulatedHost& client_host = cluster.AddClientHost(region_index);
+      distant_packet_recorder.AddClientHost(client_host, region_index);
+      clients.emplace_back(client_host, cluster.GetEndpoints(), sample, history,
                            ClientPartition{host_index, host_count, region_index});
     }
   }
@@ -169,6 +174,7 @@ Status RunPlanInWorld(RunHistory& history, const SimulationOptions& options,
   std::optional<LoadModel> load_model;
   if (is_sharded) load_model.emplace(world, cluster, sample, history);
   while (!coordinator.IsFinished()) world.RunFor(kStepDuration);
+  RemoveClockOffsets(cluster.GetCellClockOffsets(), history);
   return kOk;
 }
 

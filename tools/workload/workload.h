@@ -67,6 +67,8 @@ struct WorkloadCluster {
   std::optional<TimeDelta> recording_retention;  // For tests.
   std::vector<WorkloadRegion> regions;           // Empty for a single cell.
   std::vector<RegionLink> region_links;          // One for each pair of regions.
+  // The most by which a simulation starts the cells' wall clocks apart. Their etcd revisions then differ too.
+  std::optional<TimeDelta> cell_skew;
 
   int CountCells() const {
     int count = regions.empty() ? 1 : 0;
@@ -79,7 +81,7 @@ struct WorkloadCluster {
 
   RONDE_SERIALIZE(node_count, zone_count, encoder_slots, burn_ns_per_pixel, node_core_count, node_link_rate,
                   encoder, has_explicit_encoder_slots, stored_recording_count, node_packet_rate, regions,
-                  region_links)
+                  region_links, cell_skew)
 };
 
 struct TimeDeltaRange {

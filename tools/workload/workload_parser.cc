@@ -81,6 +81,7 @@ WorkloadCluster ReadCluster(TomlReader table, WorkloadCluster cluster) {
       table.ReadInteger("stored_recordings", 0, 1'000'000, cluster.stored_recording_count);
   if (cluster.stored_recording_count > 0 && cluster.CountCells() > 1)
     table.ReportError("stored_recordings", "needs a single cell");
+  if (table.HasKey("cell_skew_s")) cluster.cell_skew = RoundSeconds(table.ReadNumber("cell_skew_s", 0, 3600));
   cluster.has_explicit_encoder_slots |= table.HasKey("encoder_slots");
   if (table.HasKey("node_cores")) cluster.node_core_count = table.ReadInteger("node_cores", 1, 1024);
   if (table.HasKey("node_link_mbps")) {
@@ -281,6 +282,7 @@ void ReadActionParameters(TomlReader& table, WorkloadEvent& event) {
     case EventAction::kPartitionNode:
     case EventAction::kPartitionLink:
     case EventAction::kPartitionZone:
+    case EventAction::kPartitionRegion:
       event.is_one_way = table.ReadBoolean("one_way", false);
       break;
     case EventAction::kImpairNetwork:

@@ -1,0 +1,24 @@
+# What the random seeds with regions found
+
+Of 1,200 new seeds of `--random-faults --regions`, about 6% failed. This entry traces them.
+
+## Speech that "was delivered"
+
+Most reports of unmarked speech were single packets of a client that used a distant region, over a link with 0.1 or 1% of loss. The checker took each packet on a healthy connection for delivered, but the simulated link had dropped these.
+
+The simulator now records which RTP packets of such clients arrived, and the checker demands exactly those. The first version counted any arrival, and four of seven seeds still failed: there a retransmission had arrived after the edge had concealed the loss.
+So only a first transmission counts. The `liveness` check is unchanged, and still reports the packets that such a link drops (CELL-6).
+
+A script's speech was also demanded of a recording that a later start, in the empty call, had replaced. The later recording is checked for it.
+
+## Skewed cells
+
+`cell_skew_s` starts the cells with different clocks and revisions. It found [SKEW-1](../bugs/cells/skew_1_resumed_viewer_waits_for_another_clock.md) at once. The cells' uptimes are still equal: all hosts share one monotonic clock,
+which also orders the simulation's events.
+
+The checker follows one timeline across a takeover, so the load generator subtracts each cell's offset. Two wrong guesses cost a run each. A recording's `replicas` do not name its cell if it has no segment. And a composite of the previous speaker has another source ID than the shared one.
+
+## A move back to a region
+
+The new edge waited for the controller's answer, then prepared the receivers for 2.5 round trips, and then asked the controller again: 1.45 s at 300 ms. It now prepares as soon as it has the call's state, and keeps the acceptance.
+That takes 0.8 s at 300 ms if the standby has the state, and 1.16 s if not. `return_to_distant_region.toml` fails without the change.
