@@ -2,6 +2,7 @@
 
 #include "base/counters.h"
 #include "cluster/membership/messenger.h"
+#include "pipeline/relay/remote_clocks.h"
 #include "pipeline/relay/stream_router.h"
 
 namespace ronde {
@@ -19,6 +20,12 @@ struct RelayContext {
   const StreamRouterOptions options;
   const NodeIdentity self;
   uint64_t last_frame_sequence = 0;
+  RemoteClocks remote_clocks;
+
+  // For `FrameMessage::send_time`.
+  std::optional<WallTime> GetSendTime() const {
+    return membership.GetRemoteNodes() != nullptr ? std::optional(scheduler.GetWallTime()) : std::nullopt;
+  }
 };
 
 }  // namespace ronde

@@ -97,8 +97,10 @@ struct FrameMessage {
   // Increases with each frame that the origin's incarnation publishes, on any stream.
   uint64_t sequence = 0;
   FramePointer frame;
+  // On the sender's cluster clock, as the wall times of `frame` are. Absent in a single cell.
+  std::optional<WallTime> send_time;
 
-  RONDE_SERIALIZE(stream_id, origin, sequence, frame)
+  RONDE_SERIALIZE(stream_id, origin, sequence, frame, send_time)
 };
 
 }  // namespace ronde

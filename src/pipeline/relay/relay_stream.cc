@@ -155,7 +155,8 @@ bool RelayStream::SendFirstFrames(NodeId child_id, std::optional<FramePosition> 
   // These numbers do not exceed the original ones, so later frames follow them.
   uint64_t sequence = first_keyframe_sequence_;
   for (const FramePointer& frame : frames)
-    context_.messenger.Send(child_id, FrameMessage{stream_id_, location_->origin, sequence++, frame});
+    context_.messenger.Send(
+        child_id, FrameMessage{stream_id_, location_->origin, sequence++, frame, context_.GetSendTime()});
   return true;
 }
 
@@ -167,7 +168,8 @@ bool RelayStream::SendReplay(NodeId child_id, std::optional<FramePosition> child
   // The last frame has its original number.
   uint64_t sequence = last_sequence_ - frames.size();
   for (const FramePointer& frame : frames)
-    context_.messenger.Send(child_id, FrameMessage{stream_id_, location_->origin, ++sequence, frame});
+    context_.messenger.Send(
+        child_id, FrameMessage{stream_id_, location_->origin, ++sequence, frame, context_.GetSendTime()});
   return true;
 }
 
@@ -306,7 +308,11 @@ void RelayStream::DistributeFrame(const FrameMessage& message) {
   needs_keyframe_after_move_ = HasConsumers();
   if (frame->is_keyframe) needs_keyframe_ = false;
   cache_.AddFrame(frame, context_.scheduler.GetNow());
-  if (!children_.IsEmpty()) context_.messenger.SendToMany(children_.GetNodeIds(), message);
+  if (!children_.IsEmpty()) {
+    context_.messenger.SendToMany(
+        children_.GetNodeIds(),
+        FrameMessage{stream_id_, message.origin, message.sequence, frame, context_.GetSendTime()});
+  }
   // A callback may append subscribers; they start with the next frame.
   const size_t end_index = subscribers_.size();
   for (size_t index = 0; index < end_index; ++index) {

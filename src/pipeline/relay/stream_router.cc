@@ -100,7 +100,11 @@ class StreamRouter::Implementation {
       if (RelayStream* stream = FindStream(message.location.stream_id)) stream->HandleRoute(sender, message);
     });
     AddHandler<FrameMessage>([this](const NodeIdentity& sender, const FrameMessage& message) {
-      if (RelayStream* stream = FindStream(message.stream_id)) stream->HandleFrame(sender, message);
+      RelayStream* stream = FindStream(message.stream_id);
+      if (stream == nullptr) return;
+      if (!message.send_time || !context_.membership.IsRemote(sender.id))
+        return stream->HandleFrame(sender, message);
+      stream->HandleFrame(sender, ConvertToLocalClock(sender.id, message));
     });
     AddHandler<DecodeErrorMessage>([this](const NodeIdentity&, const DecodeErrorMessage& message) {
       if (RelayStream* stream = FindStream(message.location.stream_id)) stream->HandleDecodeError(message);
@@ -154,6 +158,19 @@ class StreamRouter::Implementation {
     registrations_.push_back(context_.messenger.RegisterHandler<Message>(std::move(handler)));
   }
 
+  // The wall times of a frame are compared with the local clock, and each cell has its own.
+  FrameMessage ConvertToLocalClock(NodeId sender_id, FrameMessage message) {
+    const TimeDelta offset = context_.remote_clocks.AddMessage(
+        sender_id, context_.scheduler.GetWallTime() - *message.send_time,
+        context_.membership.GetRoundTrip(sender_id), context_.scheduler.GetNow());
+    if (offset == 0us || (!message.frame->publish_time && !message.frame->ingress_time)) return message;
+    const auto frame = std::make_shared<Frame>(*message.frame);
+    if (frame->publish_time) *frame->publish_time += offset;
+    if (frame->ingress_time) *frame->ingress_time += offset;
+    message.frame = frame;
+    return message;
+  }
+
   RelayStream* FindStream(StreamId stream_id) const {
     const auto entry = streams_.find(stream_id);
     return entry == streams_.end() ? nullptr : entry->second.get();
@@ -171,6 +188,7 @@ class StreamRouter::Implementation {
         RememberLocation(*location);
       entry = streams_.erase(entry);
     }
+    context_.remote_clocks.RemoveSilentNodes(context_.scheduler.GetNow());
     if (streams_.empty()) tick_timer_.Stop();
   }
 
