@@ -173,13 +173,28 @@ void EdgeCall::HandleAcceptance(const ConnectionGenerations& generations) {
     if (const auto standby = standbys_.find(participant_id); standby != standbys_.end())
       standby->second.is_accepted |= standby->second.participant.generation == generation;
     LocalParticipant* local = FindGeneration(participant_id, generation);
-    if (local == nullptr || local->is_accepted || local->is_superseded || FindEviction(local->participant))
-      continue;
-    if (!PrepareHandover(*local)) continue;
-    local->is_accepted = true;
-    if (!std::exchange(local->is_admitted, true) && local->member != nullptr)
-      local->member->HandleAdmission();
+    if (local == nullptr) continue;
+    local->has_acceptance = true;
+    ApplyAcceptance(*local);
   }
+}
+
+void EdgeCall::ApplyAcceptance(LocalParticipant& local) {
+  if (local.is_accepted || local.is_superseded || FindEviction(local.participant) || !PrepareHandover(local))
+    return;
+  local.is_accepted = true;
+  if (!std::exchange(local.is_admitted, true) && local.member != nullptr) local.member->HandleAdmission();
+}
+
+void EdgeCall::AdmitPreparedHandovers() {
+  // An admission can add and remove participants.
+  ConnectionGenerations generations;
+  for (const auto& [participant_id, local] : participants_) {
+    if (!local.handover_ready_time || local.is_accepted) continue;
+    if (local.has_acceptance && !controller_link_.IsInterrupted())
+      generations.emplace_back(participant_id, local.participant.generation);
+  }
+  HandleAcceptance(generations);
 }
 
 // The client commits a handover only once it is admitted.
@@ -222,6 +237,8 @@ void EdgeCall::UpdateMember(const Participant& participant) {
   if (local == nullptr) return;
   local->participant = participant;
   controller_link_.ScheduleReport();
+  // The preparation overlaps with the round trip to the controller.
+  if (!local->is_accepted && !FindEviction(participant)) PrepareHandover(*local);
   if (!local->was_standby || !IsAdmitted(participant) ||
       !switched_senders_.AddSender(participant, GetState(), context_.scheduler.GetNow()))
     return;

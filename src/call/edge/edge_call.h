@@ -165,6 +165,7 @@ class EdgeCall {
     bool is_superseded = false;
     bool is_handover_pending = false;
     std::optional<Timestamp> handover_ready_time;  // Of a handover from another region.
+    bool has_acceptance = false;                   // `is_accepted` follows at `handover_ready_time`.
     bool is_accepted = false;                      // By the controller.
     bool is_admitted = false;
     bool was_standby = false;
@@ -186,6 +187,8 @@ class EdgeCall {
 
   LocalParticipant* FindGeneration(ParticipantId participant_id, uint32_t generation);
   const LocalParticipant* FindGeneration(ParticipantId participant_id, uint32_t generation) const;
+  void ApplyAcceptance(LocalParticipant& local);
+  void AdmitPreparedHandovers();
   // Returns false while the receivers of a handover from another region are not ready.
   bool PrepareHandover(LocalParticipant& local);
   void AdmitIfListed(LocalParticipant& local);
@@ -238,7 +241,7 @@ class EdgeCall {
   std::optional<Broadcast<ModerationView>> moderation_view_;
   Timer overview_timer_;
   Timer settings_timer_;
-  Timer handover_timer_{context_.scheduler, [this] { controller_link_.ScheduleReport(); }};
+  Timer handover_timer_{context_.scheduler, [this] { AdmitPreparedHandovers(); }};
   Timer switch_timer_{context_.scheduler, [this] { ApplySwitch(); }};
   std::vector<DataMessage> held_messages_;
   std::vector<SourceId> late_tiles_;
