@@ -112,9 +112,10 @@ Task<bool> BreakoutWatcher::PollBreakouts(IdentitiesByCall identities, WallTime 
     const size_t request_count = identities.size();
     for (auto& [call_id, call_identities] : std::exchange(identities, {})) {
       const NodeId node_id = FindCallController(membership, call_id).id;
+      BreakoutPresenceRequest request{call_id, std::move(call_identities), max_join_time};
+      if (membership.IsRemote(node_id)) request.send_time = context_.scheduler.GetWallTime();
       context_.messenger.Call(
-          node_id, BreakoutPresenceRequest{call_id, std::move(call_identities), max_join_time},
-          BreakoutPresenceRequest::kTimeout + 2 * membership.GetRoundTrip(node_id),
+          node_id, request, BreakoutPresenceRequest::kTimeout + 2 * membership.GetRoundTrip(node_id),
           [breakout_id = call_id,
            callback = answers.CreateCallback()](Result<BreakoutPresence> response) mutable {
             callback(Answer(breakout_id, std::move(response)));

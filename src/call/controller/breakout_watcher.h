@@ -31,8 +31,10 @@ struct BreakoutPresenceRequest {
   std::set<std::string> identities;
   // A session that has its origin after this time belongs to a later meeting, and is not reported.
   WallTime max_join_time;
+  // For a breakout in another cell: the clock of `max_join_time` when the request was sent.
+  std::optional<WallTime> send_time;
 
-  RONDE_SERIALIZE(call_id, identities, max_join_time)
+  RONDE_SERIALIZE(call_id, identities, max_join_time, send_time)
 };
 
 // Answers that request from the breakout's `record` and `presence`.

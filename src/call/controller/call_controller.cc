@@ -232,8 +232,13 @@ void CallController::ApplyConnections(NodeIdentity edge_node, EdgeReport& report
       verdict = CallCoordinator::Verdict::kDeferred;
     if (verdict != CallCoordinator::Verdict::kEnded) {
       const auto loss = report.loss_ages.find(participant.id);
-      coordinator_.HandleConnection(
-          participant, loss != report.loss_ages.end() ? std::optional(loss->second) : std::nullopt);
+      const auto loss_age = loss != report.loss_ages.end() ? std::optional(loss->second) : std::nullopt;
+      if (report.edge_time) {
+        const ClockOffset offset(*report.edge_time, context_.scheduler.GetWallTime());
+        coordinator_.HandleConnection(participant.ConvertTimes(offset), loss_age);
+      } else {
+        coordinator_.HandleConnection(participant, loss_age);
+      }
     }
     if (verdict == CallCoordinator::Verdict::kAccepted) return false;
     (verdict == CallCoordinator::Verdict::kEnded ? superseded : response.deferred_generations)

@@ -270,7 +270,10 @@ bool CallCoordinator::MayMeetingResume() const {
 
 void CallCoordinator::HandleJoin(const JoinCallRequest& request, const Callback<JoinOutcome>& callback) {
   HandleDepartures(request.departures, [](const Status&) {});
-  const NewSession& session = request.session;
+  NewSession session = request.session;
+  if (request.edge_time)
+    session.participant =
+        session.participant.ConvertTimes(ClockOffset(*request.edge_time, context_.scheduler.GetWallTime()));
   if (session.cutoff_time.value_or(WallTime()) < context_.membership.GetCutoffTime()) {
     return callback(Error{ErrorCode::kUnavailable,
                           "the credential was verified by a node that has not learned of a restore of etcd"});

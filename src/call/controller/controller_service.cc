@@ -337,7 +337,10 @@ void ControllerService::RegisterCommandHandlers() {
         coordinator ? (*coordinator)->HandleJoin(request, responder) : responder(coordinator.GetError());
       }));
   registrations_.push_back(messenger.RegisterRequestHandler<BreakoutPresenceRequest>(
-      [this](const MessageSender&, const BreakoutPresenceRequest& request, const auto& responder) {
+      [this](const MessageSender&, BreakoutPresenceRequest request, const auto& responder) {
+        if (request.send_time)
+          request.max_join_time = ClockOffset(*request.send_time, context_.scheduler.GetWallTime())
+                                      .ToLocalTime(request.max_join_time);
         DescribeBreakout(request, context_.scheduler.GetNow() + BreakoutPresenceRequest::kTimeout, responder);
       }));
   registrations_.push_back(messenger.RegisterRequestHandler<ClaimDialogRequest>(
@@ -380,7 +383,9 @@ void ControllerService::RegisterCommandHandlers() {
         coordinator ? SetRecording(request, responder) : responder(coordinator.GetError());
       }));
   registrations_.push_back(messenger.RegisterRequestHandler<CommandRequest>(
-      [this](const MessageSender&, const CommandRequest& request, const auto& responder) {
+      [this](const MessageSender& sender, CommandRequest request, const auto& responder) {
+        // Another cell sends only links of breakouts, whose order does not depend on their time.
+        if (context_.membership.IsRemote(sender.id)) request.time = context_.scheduler.GetWallTime();
         RunCommand(request, std::nullopt,
                    context_.scheduler.GetNow() + UnconfirmedEdgeTracker::kFirstReportDelay, responder);
       }));

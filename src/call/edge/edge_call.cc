@@ -485,6 +485,8 @@ void EdgeCall::FillReport(EdgeReport& report) {
   report.has_pending_join =
       HasPendingJoins() && context_.membership.IsRemote(controller_link_.GetControllerId());
   report.speech = GetSpeechStatus();
+  if (context_.membership.IsRemote(controller_link_.GetControllerId()))
+    report.edge_time = context_.scheduler.GetWallTime();
   report.acknowledgement_age = report.send_time - std::max(acknowledgement_time_, Timestamp());
   report.needs_h264_cameras = h264_demand_count_ > 0;
   for (const auto& [key, viewers] : composite_viewers_) {

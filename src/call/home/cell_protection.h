@@ -1,5 +1,6 @@
 #pragma once
 
+#include "call/home/cell_clocks.h"
 #include "call/home/home_context.h"
 #include "call/state/call_copy.h"
 #include "recording/catalog/recording_catalog.h"
@@ -67,6 +68,7 @@ class PartnerCell {
   std::set<CellId> busy_cell_ids_;
   // See `CellProtection::renewal_time`.
   std::map<CellId, WallTime> renewal_times_;
+  CellClocks clocks_{context_};
   TaskSet tasks_;
   const Task<bool> steps_;
 };

@@ -75,6 +75,7 @@ Task<Status> PartnerCell::RunStep(CellRecord cell) {
 
 Task<Status> PartnerCell::BeginTerm(CellRecord cell) {
   if (cell.protection.term > 0) co_await SleepFor(context_.scheduler, kTermDelay);
+  clocks_.RefreshOffset(cell.id);
   const std::string key = std::to_string(context_.scheduler.GenerateRandom());
   const TermProbe probe;
   const Status status = co_await context_.CallCell(cell.id, key, probe, kProbeServiceTime);
@@ -95,6 +96,9 @@ Task<Status> PartnerCell::BeginTerm(CellRecord cell) {
                       .term = row.protection.term + 1,
                       .loss_count = row.protection.loss_count,
                       .partner_generation = context_.GetGeneration()};
+    // A monitor of 0.3.0 drops the field from its copy of the table, which then differs from the directory.
+    if (clocks_.FindOffset(cell.id) != ClockOffset())
+      row.protection.clock_offset = clocks_.FindOffset(cell.id);
     return kOk;
   };
   const Result<CellRecord> row = co_await UpdateCellTable(context_.directory, cell.id, edit);
@@ -128,6 +132,7 @@ Task<Result<std::string>> PartnerCell::WatchLease(CellRecord cell) {
   WallTime read_time;
   while (context_.GetTable().FindCell(cell.id)->protection == cell.protection && IsResponsible()) {
     const Timestamp now = scheduler.GetNow();
+    clocks_.RefreshOffset(cell.id);
     if (now >= fence_time - kCellFenceTimeout / 2) poll_directory();
     MetadataTransaction transaction{.reads = {{lease_key}, {verdict_key}, {long_lease_key}}};
     if (revision && cell.protection.state == ProtectionState::kProtected && now >= fence_time &&
@@ -176,6 +181,8 @@ Task<Status> PartnerCell::DeclareLoss(CellRecord cell) {
     protection.takeover_time = context_.scheduler.GetWallTime();
     if (const auto renewal = renewal_times_.find(cell.id); renewal != renewal_times_.end())
       protection.renewal_time = renewal->second;
+    if (const std::optional<ClockOffset> offset = clocks_.FindOffset(cell.id))
+      protection.clock_offset = offset;
     // So neither cell can be fenced before the calls have moved, and no cell has a lost partner.
     for (CellRecord& row : table.cells) {
       if (row.protection.HasPartner() && (row.id == self || row.protection.partner == cell.id))

@@ -184,7 +184,7 @@ Task<Status> ProtectedCell::DiscardCalls(CellProtection protection) {
   if (!heads) co_return heads.GetError();
   const std::function<Task<Status>(const MetadataEntry&)> discard_call = [&](const MetadataEntry& head) {
     return DiscardCall(head.key.substr(prefix.size()), {table_key, GetKeyRevision(response->reads[0])},
-                       protection.takeover_time);
+                       protection.GetTakeoverTimeInLostCell());
   };
   const Status status = co_await RunForEach(*heads, kConcurrency, discard_call);
   if (!status) co_return status;

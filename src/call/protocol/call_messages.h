@@ -86,13 +86,15 @@ struct EdgeReport {
   std::vector<std::pair<ParticipantId, QualitySample>> quality_samples;
   bool accepts_settings_patch = false;
   SpeechStatus speech;
+  // For a controller in another cell: the clock of `Participant::join_time` at `send_time`.
+  std::optional<WallTime> edge_time;
 
   bool NeedsState() const { return !participants.empty() || !pending_handovers.empty() || has_pending_join; }
 
   RONDE_SERIALIZE(call_id, send_time, participants, demanded_renditions, state_version, previous_state,
                   settings_version, previous_settings, needs_h264_cameras, composite_viewers,
                   pending_handovers, loss_ages, reserved_field, acknowledgement_age, unadmitted_ids,
-                  has_pending_join, quality_samples, accepts_settings_patch, speech)
+                  has_pending_join, quality_samples, accepts_settings_patch, speech, edge_time)
 };
 
 // From a controller to a listed edge that has not reported. The edge sends a report.

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/auth/permissions.h"
+#include "base/clock_offset.h"
 #include "call/protocol/live_stream_messages.h"
 #include "media/model/rendition.h"
 #include "media/policy/delivery_decision.h"
@@ -44,7 +45,7 @@ struct Participant {
   NodeIdentity edge_node;
   std::string identity;
   std::string name;
-  // Of the first join. It orders participants for display only.
+  // Of the first join, on its edge's clock. It orders participants for display.
   WallTime join_time;
   bool has_microphone = false;
   std::vector<VideoSource> sources;
@@ -79,6 +80,13 @@ struct Participant {
   std::optional<WallTime> origin_time;
 
   WallTime GetOriginTime() const { return origin_time.value_or(join_time); }
+  // Returns a copy whose `join_time` and `origin_time`, which an edge has set, are local times.
+  Participant ConvertTimes(const ClockOffset& offset) const {
+    Participant local = *this;
+    local.join_time = offset.ToLocalTime(join_time);
+    if (origin_time) local.origin_time = offset.ToLocalTime(*origin_time);
+    return local;
+  }
   // An edge joins for a session that was moved, and not for a join token.
   bool IsFollower() const { return join_sequence && join_sequence->IsFollower(); }
   bool IsResumed() const { return generation > join_generation; }

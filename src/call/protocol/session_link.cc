@@ -50,6 +50,8 @@ void SessionLink::SendJoin(uint64_t join_number) {
   if (request.session.may_have_microphone &&
       request.session.participant.permissions.Contains(GetPublishPermission(SourceKind::kMicrophone)))
     request.microphone_time = scheduler_.GetNow();
+  request.edge_time =
+      membership_.IsRemote(request.controller.id) ? std::optional(scheduler_.GetWallTime()) : std::nullopt;
   request.departures.clear();
   for (const Leave& leave : leaves_) {
     if (leave.identity == request.session.participant.identity &&

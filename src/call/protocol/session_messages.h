@@ -72,8 +72,10 @@ struct JoinCallRequest {
   NodeIdentity controller;
   // Set if the session may publish a microphone. It orders the join and `EdgeReport::send_time`.
   std::optional<Timestamp> microphone_time;
+  // For a controller in another cell: the clock of `Participant::origin_time` when the request was sent.
+  std::optional<WallTime> edge_time;
 
-  RONDE_SERIALIZE(call_id, session, timeout, departures, controller, microphone_time)
+  RONDE_SERIALIZE(call_id, session, timeout, departures, controller, microphone_time, edge_time)
 };
 
 struct LeaveCallRequest {

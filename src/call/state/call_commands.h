@@ -6,6 +6,7 @@
 #include <variant>
 
 #include "base/auth/tenant_settings.h"
+#include "base/clock_offset.h"
 #include "call/protocol/breakout_update.h"
 #include "call/state/call_record.h"
 
@@ -36,6 +37,7 @@ struct InheritCall {
   // The lost cell counts the call's usage until this time, and this cell from then on.
   WallTime takeover_time;
   uint16_t lost_cell_id = 0;
+  ClockOffset clock_offset;  // The times of the copy are those of the lost cell.
 };
 
 struct JoinCall {

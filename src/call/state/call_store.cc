@@ -286,10 +286,11 @@ Result<CallRecord> CallStore::DecodeRecord(const MetadataResponse& response) {
 
 InheritCall CallStore::CreateInheritance(uint64_t min_sequence) const {
   const CallHead& head = committed_.head;
+  const ClockOffset offset = lost_protection_.GetClockOffset();
   // A takeover can be any time late, so only the last signs of life show until when the meeting went on.
   const WallTime activity_time =
-      std::max({lost_protection_.renewal_time.value_or(WallTime()), head.presence_time,
-                head.recording ? GetCreationTime(head.recording->id) : WallTime()});
+      std::max({lost_protection_.renewal_time.value_or(WallTime()), offset.ToLocalTime(head.presence_time),
+                head.recording ? offset.ToLocalTime(GetCreationTime(head.recording->id)) : WallTime()});
   const WallTime loss_time =
       std::min(activity_time, std::min(lost_protection_.takeover_time, context_.scheduler.GetWallTime()) -
                                   kCellFenceTimeout - kLeaseGrantWindow);
@@ -300,7 +301,8 @@ InheritCall CallStore::CreateInheritance(uint64_t min_sequence) const {
           CreateRecordingId(call_id_, loss_time, context_.scheduler.GenerateRandom()),
           min_sequence,
           lost_protection_.takeover_time,
-          ToInteger(lost_cell_id_)};
+          ToInteger(lost_cell_id_),
+          offset};
 }
 
 Task<Result<MetadataResponse>> CallStore::ExecuteTransaction(MetadataTransaction transaction) {

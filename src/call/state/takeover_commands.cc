@@ -11,6 +11,12 @@ namespace {
 constexpr uint64_t kSequenceStep = uint64_t{1} << 32;
 constexpr size_t kMaxEarlierIdCount = 8;
 
+void ConvertTime(const ClockOffset& offset, WallTime& time) { time = offset.ToLocalTime(time); }
+
+void ConvertTime(const ClockOffset& offset, std::optional<WallTime>& time) {
+  if (time) ConvertTime(offset, *time);
+}
+
 // The segments so far stay in the lost cell, which stops that recording when it returns.
 void ContinueInNewRecording(Transition& transition, const InheritCall& command) {
   using EditType = RecordingEdit::Type;
@@ -43,6 +49,34 @@ void InheritEvents(Transition& transition, const InheritCall& command) {
   transition.changes.event_entries[entries.begin()->first] = OutboxFormat::Encode(*entry);
 }
 
+// Converts the times that are compared with this cell's clock within minutes. Those of sessions that have
+// timed out stay, since their number has no bound.
+void ConvertTimes(Transition& transition, const ClockOffset& offset) {
+  if (offset == ClockOffset()) return;
+  const auto convert = [&](auto&... times) { (ConvertTime(offset, times), ...); };
+  CallHead& head = transition.head;
+  convert(head.presence_time, head.stop_request_time, head.expiry_time);
+  for (RecentResult& result : head.recent_results) convert(result.time, result.request_time);
+  if (head.dropped_results) convert(head.dropped_results->max_request_time, head.dropped_results->time);
+  for (auto& [participant_id, time] : head.closed_sessions) convert(time);
+  for (auto& [hash, time] : head.recent_leavers) convert(time);
+  if (head.streamed_leave) convert(head.streamed_leave->time, head.streamed_leave->certain_time);
+  for (auto& [identity, move] : transition.changes.settings->moves) convert(move.recall_time);
+  for (const auto& [id, stored] : transition.record.live_streams) {
+    if (stored.progress.IsFinal()) continue;
+    LiveStreamRecord& stream = transition.changes.live_streams[id].emplace(stored);
+    convert(stream.creation_time, stream.origin_time);
+  }
+  if (!head.recording) return;
+  RecordingIntent& recording = *head.recording;
+  convert(recording.request_time, recording.confirmation_time, recording.unconfirmed_end_time);
+  if (recording.last_leave) convert(recording.last_leave->time, recording.last_leave->certain_time);
+  if (std::optional<Absence>& absence = recording.absence)
+    convert(absence->empty_time, absence->max_join_time, absence->stop_deadline);
+  if (recording.exclusion) convert(recording.exclusion->join_time);
+  for (auto& [node, time] : recording.speech_edges) convert(time);
+}
+
 // A dial has the cluster generation of its home, from which a restore is recognized.
 void InheritDials(Transition& transition, const InheritCall& command) {
   const uint32_t lost_generation = GetGeneration(transition.record.head.controller.incarnation);
@@ -51,7 +85,8 @@ void InheritDials(Transition& transition, const InheritCall& command) {
     DialRecord dial = stored;
     dial.generation =
         stored.generation == lost_generation ? GetGeneration(command.controller.incarnation) : UINT32_MAX;
-    if (dial.generation != stored.generation) transition.changes.dials[id] = std::move(dial);
+    ConvertTime(command.clock_offset, dial.creation_time);
+    if (dial != stored) transition.changes.dials[id] = std::move(dial);
   }
 }
 
@@ -67,6 +102,7 @@ Status Apply(Transition& transition, const InheritCall& command) {
   // An edge may have later settings, which were never confirmed. It replaces them with these.
   CallSettings& settings = transition.changes.settings.emplace(transition.record.settings);
   head.settings_version = settings.version = Epoch{transition.TakeSequence()};
+  ConvertTimes(transition, command.clock_offset);
   RestartMeter(transition, command.takeover_time);
   if (head.recording) ContinueInNewRecording(transition, command);
   return kOk;

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/auth/token_cutoff.h"
+#include "base/clock_offset.h"
 #include "base/identifiers.h"
 #include "base/io/socket_address.h"
 #include "base/lifetime.h"
@@ -52,10 +53,14 @@ struct CellProtection {
   // The cluster generations of the two cells. A restore of either ends the term.
   uint32_t generation = 0;
   uint32_t partner_generation = 0;
-  WallTime takeover_time;
+  WallTime takeover_time;  // On the partner's clock, like `renewal_time`.
   // With `takeover_time`: the cell renewed its lease after this time, unless no watcher remembers a renewal.
   std::optional<WallTime> renewal_time;
+  // The partner's clock is its local one. Measured when the term began, and again before the loss.
+  std::optional<ClockOffset> clock_offset;
 
+  ClockOffset GetClockOffset() const { return clock_offset.value_or(ClockOffset()); }
+  WallTime GetTakeoverTimeInLostCell() const { return GetClockOffset().ToRemoteTime(takeover_time); }
   bool HasPartner() const {
     return state == ProtectionState::kCopying || state == ProtectionState::kProtected;
   }
@@ -65,7 +70,7 @@ struct CellProtection {
   }
   bool operator==(const CellProtection&) const = default;
   RONDE_SERIALIZE(state, partner, term, loss_count, generation, partner_generation, takeover_time,
-                  renewal_time)
+                  renewal_time, clock_offset)
 };
 
 struct CellRecord {

@@ -85,7 +85,7 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeyRings
       membership_(membership),
       cell_table_(cell_table),
       cell_services_(cell_table.IsMultiCell()
-                         ? std::make_unique<CellServices>(environment.scheduler, messenger, membership,
+                         ? std::make_unique<CellServices>(cluster_clock, messenger, membership,
                                                           membership.GetMetadataStore(), environment.counters,
                                                           cell_table, config.monitor_addresses)
                          : nullptr),
@@ -96,7 +96,7 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeyRings
                  [&count = environment.counters.GetCounter("encoding_pictures_skipped")] { return count; },
                  config.unmeasured_encoder_slots.value_or(config.encoder_slots)},
                 environment.scheduler, membership, environment.counters),
-      stream_router_(environment.scheduler, messenger, membership, environment.counters),
+      stream_router_(cluster_clock, messenger, membership, environment.counters),
       recording_service_({cluster_clock, membership.GetMetadataStore(), environment.disk, messenger,
                           membership, environment.counters, config.recording_retention,
                           &environment.worker_pool, environment.object_store, config.upload,
