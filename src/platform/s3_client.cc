@@ -1,15 +1,20 @@
 #include "platform/s3_client.h"
 
 #include <curl/curl.h>
+#include <fmt/chrono.h>
 #include <fmt/format.h>
+#include <openssl/evp.h>
 
 #include <boost/algorithm/string/predicate.hpp>
 #include <boost/property_tree/xml_parser.hpp>
 #include <boost/url/encode.hpp>
+#include <boost/url/parse.hpp>
 #include <boost/url/rfc/unreserved_chars.hpp>
 #include <sstream>
 
+#include "base/auth/base64.h"
 #include "base/crypto/sha256.h"
+#include "platform/aws_signature.h"
 
 namespace ronde {
 namespace {
@@ -26,11 +31,15 @@ constexpr size_t kMaxResponseSize = 256 << 20;
 using CurlLong = long;
 // NOLINTEND(google-runtime-int)
 constexpr CurlLong kConnectTimeoutSeconds = 5;
-// A request fails once it has been slower than the rate for the time, so a slow store still gets a large
-// part.
+// See S3Config::stall_timeout.
 constexpr CurlLong kMinBytesPerSecond = 4096;
-constexpr CurlLong kStallTimeoutSeconds = 30;
+constexpr CurlLong kSlowRequestTimeoutSeconds = 900;
+// Ends a slow request whose connection is dead.
+constexpr CurlLong kKeepaliveIntervalSeconds = 10;
+// A refusal with a larger difference of the clocks is attributed to it. Amazon S3 allows 15 minutes.
+constexpr std::chrono::seconds kMaxClockError = 1min;
 constexpr int kOkStatus = 200;
+constexpr int kNotFoundStatus = 404;
 constexpr int kRangeNotSatisfiable = 416;
 // The region of a bucket that names none.
 constexpr const char* kDefaultRegion = "us-east-1";
@@ -63,11 +72,17 @@ Xml ParseXml(ByteView text) try {
   return {};
 }
 
-// libcurl 7 signs the query as it is, so it must be canonical: sorted, encoded, and with '=' after each name.
+std::string ComputeContentMd5(ByteView data) {
+  std::array<uint8_t, 16> digest{};
+  RONDE_CHECK(EVP_Digest(data.data(), data.size(), digest.data(), nullptr, EVP_md5(), nullptr) == 1);
+  return EncodeBase64(AsText(digest));
+}
+
+// Returns the canonical form of a signature.
 std::string FormatQuery(const std::map<std::string, std::string>& query) {
   std::string text;
   for (const auto& [name, value] : query)
-    text += fmt::format("{}{}={}", text.empty() ? '?' : '&', name,
+    text += fmt::format("{}{}={}", text.empty() ? "" : "&", name,
                         boost::urls::encode(value, boost::urls::unreserved_chars));
   return text;
 }
@@ -111,34 +126,65 @@ void S3Client::RunOperation(Callback<T> callback, Operation operation) {
 }
 
 Result<S3Client::Response> S3Client::SendRequest(const Request& request) {
-  std::unique_lock lock(region_mutex_);
-  const std::string first_region = region_;
+  // One for the region, and one for the clock.
+  constexpr int kMaxCorrectionCount = 2;
+  std::unique_lock lock(signing_mutex_);
+  SigningState used = signing_;
   lock.unlock();
-  std::string region = first_region;
-  Result<Response> response = SendSignedRequest(request, region);
-  if (region == first_region) return response;
-  const std::string second_region = region;
-  Result<Response> repetition = SendSignedRequest(request, region);
-  if (!repetition && repetition.GetError().code != ErrorCode::kNotFound) return response;
-  lock.lock();
-  region_ = second_region;
-  return repetition;
+  SigningState corrected = used;
+  Result<Response> response = SendSignedRequest(request, corrected);
+  for (int count = 0; count < kMaxCorrectionCount && corrected != used; ++count) {
+    used = corrected;
+    // Unlike the region, the store's time is no guess.
+    lock.lock();
+    signing_.clock_offset = used.clock_offset;
+    lock.unlock();
+    Result<Response> repetition = SendSignedRequest(request, corrected);
+    if (!repetition && repetition.GetError().code != ErrorCode::kNotFound) continue;
+    lock.lock();
+    signing_ = used;
+    return repetition;
+  }
+  return response;
 }
 
-Result<S3Client::Response> S3Client::SendSignedRequest(const Request& request, std::string& region) {
-  const std::string url = GetLocation(request.key) + FormatQuery(request.query);
+std::map<std::string, std::string> S3Client::CreateHeaders(const Request& request,
+                                                           const SigningState& signing) const {
+  const std::string location = GetLocation(request.key);
+  const std::string query = FormatQuery(request.query);
+  const boost::urls::url_view url = boost::urls::parse_uri(location).value();
+  std::map<std::string, std::string> headers = request.headers;
+  headers["host"] = url.encoded_host_and_port();
+  headers["x-amz-date"] =
+      fmt::format("{:%Y%m%dT%H%M%SZ}", fmt::gmtime(std::time(nullptr) + signing.clock_offset.count()));
+  // The store rejects a body that does not have the signed hash.
+  headers["x-amz-content-sha256"] = ComputeSha256(request.body);
+  // A bucket with Object Lock refuses data without it.
+  if (request.method == std::string_view("PUT")) headers["content-md5"] = ComputeContentMd5(request.body);
+  // A proxy may remove or change Range.
+  std::map<std::string, std::string> signed_headers = headers;
+  signed_headers.erase("range");
+  headers["authorization"] =
+      SignS3Request({request.method, url.encoded_path(), query, std::move(signed_headers), signing.region,
+                     config_.access_key_id, config_.secret_access_key});
+  return headers;
+}
+
+Result<S3Client::Response> S3Client::SendSignedRequest(const Request& request, SigningState& signing) {
+  const std::string url =
+      GetLocation(request.key) + (request.query.empty() ? "" : "?") + FormatQuery(request.query);
   const auto make_error = [&](ErrorCode code, std::string_view cause) {
     return Error{code, fmt::format("{} {}: {}", request.method, GetLocation(request.key), cause)};
   };
   if (is_stopping_) return make_error(ErrorCode::kUnavailable, "the node is stopping");
+  if (!boost::urls::parse_uri(url)) return make_error(ErrorCode::kUnavailable, "the URL is invalid");
   thread_local const std::unique_ptr<CURL, void (*)(CURL*)> connection(curl_easy_init(), curl_easy_cleanup);
   CURL* handle = connection.get();
   RONDE_CHECK(handle != nullptr);
   curl_easy_reset(handle);
-  // The store rejects a body that does not have the signed hash.
-  curl_slist* headers =
-      curl_slist_append(nullptr, ("x-amz-content-sha256: " + ComputeSha256(request.body)).c_str());
-  for (const std::string& header : request.headers) headers = curl_slist_append(headers, header.c_str());
+  curl_slist* headers = nullptr;
+  for (const auto& [name, value] : CreateHeaders(request, signing))
+    headers = curl_slist_append(headers, fmt::format("{}: {}", name, value).c_str());
   Response response;
   curl_easy_setopt(handle, CURLOPT_URL, url.c_str());
   curl_easy_setopt(handle, CURLOPT_CUSTOMREQUEST, request.method);
@@ -146,17 +192,21 @@ Result<S3Client::Response> S3Client::SendSignedRequest(const Request& request, s
     curl_easy_setopt(handle, CURLOPT_POSTFIELDS, request.body.empty() ? "" : AsText(request.body).data());
     curl_easy_setopt(handle, CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(request.body.size()));
   }
-  curl_easy_setopt(handle, CURLOPT_AWS_SIGV4, fmt::format("aws:amz:{}:s3", region).c_str());
-  curl_easy_setopt(handle, CURLOPT_USERNAME, config_.access_key_id.c_str());
-  curl_easy_setopt(handle, CURLOPT_PASSWORD, config_.secret_access_key.c_str());
   if (!config_.authority_file.empty())
     curl_easy_setopt(handle, CURLOPT_CAINFO, config_.authority_file.c_str());
   curl_easy_setopt(handle, CURLOPT_PROXY, "");
   curl_easy_setopt(handle, CURLOPT_USERAGENT, "ronde");
   curl_easy_setopt(handle, CURLOPT_HTTPHEADER, headers);
   curl_easy_setopt(handle, CURLOPT_CONNECTTIMEOUT, kConnectTimeoutSeconds);
-  curl_easy_setopt(handle, CURLOPT_LOW_SPEED_LIMIT, kMinBytesPerSecond);
-  curl_easy_setopt(handle, CURLOPT_LOW_SPEED_TIME, kStallTimeoutSeconds);
+  if (request.is_slow) {
+    curl_easy_setopt(handle, CURLOPT_TIMEOUT, kSlowRequestTimeoutSeconds);
+  } else {
+    curl_easy_setopt(handle, CURLOPT_LOW_SPEED_LIMIT, kMinBytesPerSecond);
+    curl_easy_setopt(handle, CURLOPT_LOW_SPEED_TIME, static_cast<CurlLong>(config_.stall_timeout.count()));
+  }
+  curl_easy_setopt(handle, CURLOPT_TCP_KEEPALIVE, 1L);
+  curl_easy_setopt(handle, CURLOPT_TCP_KEEPIDLE, kKeepaliveIntervalSeconds);
+  curl_easy_setopt(handle, CURLOPT_TCP_KEEPINTVL, kKeepaliveIntervalSeconds);
   curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
   curl_easy_setopt(handle, CURLOPT_WRITEFUNCTION, AppendToBody);
   curl_easy_setopt(handle, CURLOPT_WRITEDATA, &response.body);
@@ -186,7 +236,13 @@ Result<S3Client::Response> S3Client::SendSignedRequest(const Request& request, s
   if (code == "AuthorizationHeaderMalformed" || code == "InvalidRegion") {
     std::string expected_region = get_header("x-amz-bucket-region");
     if (expected_region.empty()) expected_region = error.get("Error.Region", kDefaultRegion);
-    if (IsValidRegion(expected_region)) region = std::move(expected_region);
+    if (IsValidRegion(expected_region)) signing.region = std::move(expected_region);
+  }
+  // The stores use different codes for an expired signature.
+  if (const std::time_t store_time = curl_getdate(get_header("Date").c_str(), nullptr);
+      status / 100 == 4 && status != kNotFoundStatus && store_time > 0) {
+    const std::chrono::seconds offset(store_time - std::time(nullptr));
+    if (std::chrono::abs(offset - signing.clock_offset) > kMaxClockError) signing.clock_offset = offset;
   }
   return make_error(
       code == "NoSuchKey" || code == "NoSuchUpload" ? ErrorCode::kNotFound : ErrorCode::kUnavailable,
@@ -196,14 +252,14 @@ Result<S3Client::Response> S3Client::SendSignedRequest(const Request& request, s
 void S3Client::PutObject(std::string key, std::string content_type, Bytes data,
                          Callback<std::monostate> callback) {
   RunOperation(std::move(callback), [=, this, data = std::move(data)] {
-    return ToStatus(SendRequest({"PUT", key, {}, {"Content-Type: " + content_type}, data}));
+    return ToStatus(SendRequest({"PUT", key, {}, {{"content-type", content_type}}, data}));
   });
 }
 
 void S3Client::ReadObject(std::string key, uint64_t offset, size_t size, Callback<Bytes> callback) {
   RunOperation(std::move(callback), [=, this]() -> Result<Bytes> {
     Result<Response> response =
-        SendRequest({"GET", key, {}, {fmt::format("Range: bytes={}-{}", offset, offset + size - 1)}});
+        SendRequest({"GET", key, {}, {{"range", fmt::format("bytes={}-{}", offset, offset + size - 1)}}});
     if (!response) return response.GetError();
     Bytes& body = response->body;
     if (response->status == kRangeNotSatisfiable) return Bytes();
@@ -267,7 +323,7 @@ ObjectStore& S3Client::OpenBucket(const std::string& url) {
 void S3Client::CreateUpload(std::string key, std::string content_type, Callback<std::string> callback) {
   RunOperation(std::move(callback), [=, this]() -> Result<std::string> {
     const Result<Response> response =
-        SendRequest({"POST", key, {{"uploads", ""}}, {"Content-Type: " + content_type}});
+        SendRequest({"POST", key, {{"uploads", ""}}, {{"content-type", content_type}}});
     if (!response) return response.GetError();
     std::string upload_id = ParseXml(response->body).get("InitiateMultipartUploadResult.UploadId", "");
     if (!upload_id.empty()) return upload_id;
@@ -283,7 +339,7 @@ void S3Client::UploadPart(std::string key, std::string upload_id, size_t part_nu
         SendRequest({"PUT",
                      key,
                      {{"partNumber", std::to_string(part_number)}, {"uploadId", upload_id}},
-                     {"Content-Type: application/octet-stream"},
+                     {{"content-type", "application/octet-stream"}},
                      *data});
     if (!response) return response.GetError();
     return std::move(response->entity_tag);
@@ -301,8 +357,12 @@ void S3Client::CompleteUpload(std::string key, std::string upload_id, std::vecto
     }
     std::ostringstream body;
     boost::property_tree::write_xml(body, document);
-    return ToStatus(SendRequest(
-        {"POST", key, {{"uploadId", upload_id}}, {"Content-Type: application/xml"}, AsBytes(body.view())}));
+    return ToStatus(SendRequest({"POST",
+                                 key,
+                                 {{"uploadId", upload_id}},
+                                 {{"content-type", "application/xml"}},
+                                 AsBytes(body.view()),
+                                 /*is_slow=*/true}));
   });
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <chrono>
 #include <map>
 #include <mutex>
 #include <set>
@@ -19,9 +20,12 @@ struct S3Config {
   std::string secret_access_key;
   std::string authority_file;         // Empty selects the system's certificate authorities.
   std::set<std::string> former_urls;  // Earlier addresses of the same bucket.
+  // A request fails once it has been slower than 4 kB/s for this long, so a slow store still gets a large
+  // part.
+  std::chrono::seconds stall_timeout{30};
 };
 
-// Speaks S3 with libcurl, which signs the requests, on threads of the lowest priority that each keep their
+// Speaks S3 with libcurl, on threads of the lowest priority that each keep their
 // connection. It follows no redirect, and uses no proxy.
 class S3Client : public ObjectStore {
  public:
@@ -47,8 +51,17 @@ class S3Client : public ObjectStore {
     const char* method = "GET";
     std::string key;  // Needs no percent-encoding.
     std::map<std::string, std::string> query;
-    std::vector<std::string> headers;
+    std::map<std::string, std::string> headers;  // By lowercase name.
     ByteView body;
+    // The store may work on it for minutes, and send nothing or only white space meanwhile.
+    bool is_slow = false;
+  };
+  // What the store expects in a signature.
+  struct SigningState {
+    std::string region;
+    std::chrono::seconds clock_offset{};  // From the local clock to the store's.
+
+    bool operator==(const SigningState&) const = default;
   };
   struct Response {
     int status = 0;
@@ -61,16 +74,17 @@ class S3Client : public ObjectStore {
   // Runs `operation` on one of the threads.
   template <typename T, typename Operation>
   void RunOperation(Callback<T> callback, Operation operation);
-  // Repeats a request once if the bucket is in another region, and signs later ones for that region.
+  // Repeats a request that the store refuses for its region or time, and signs later ones accordingly.
   Result<Response> SendRequest(const Request& request);
-  // Replaces `region` if the store has refused the signature for it.
-  Result<Response> SendSignedRequest(const Request& request, std::string& region);
+  // Corrects `signing` if the store has refused the signature for it.
+  Result<Response> SendSignedRequest(const Request& request, SigningState& signing);
+  std::map<std::string, std::string> CreateHeaders(const Request& request, const SigningState& signing) const;
   Status DeleteVersions(const std::string& key);
 
   EventLoop& loop_;
   const S3Config config_;
-  std::mutex region_mutex_;
-  std::string region_ = config_.region;  // Guarded by `region_mutex_`.
+  std::mutex signing_mutex_;
+  SigningState signing_{config_.region};  // Guarded by `signing_mutex_`.
   size_t pending_count_ = 0;
   std::atomic<bool> is_stopping_ = false;
   std::map<std::string, std::unique_ptr<S3Client>> other_buckets_;

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "base/io/timer.h"
+#include "platform/aws_signature.h"
 #include "platform/http_server.h"
 
 namespace ronde {
@@ -129,6 +131,80 @@ TEST_F(S3RegionTest, TriesOnlyTheDefaultRegionIfTheBucketNamesNone) {
   EXPECT_EQ(request_count_, 2);
   region_ = "us-east-1";
   EXPECT_TRUE(DeleteObject("/former"));
+}
+
+// Answers the completion of an upload after `kCompletionDelay`, and no part.
+class S3StrictStoreTest : public testing::Test, public HttpService {
+ protected:
+  static constexpr TimeDelta kCompletionDelay = 8s;
+
+  void HandleRequest(HttpRequest request, HttpResponder responder) override {
+    ++request_count_;
+    const auto has_text = [&](const char* text) {
+      return request.authorization.find(text) != std::string::npos;
+    };
+    const auto refuse = [&](int status, const std::string& content) {
+      responder({.status = status, .body = "<Error>" + content + "</Error>"});
+    };
+    if (!has_text("/ap-south-1/"))
+      return refuse(400, "<Code>AuthorizationHeaderMalformed</Code><Region>ap-south-1</Region>");
+    if (request.method == "PUT" && !has_text("content-md5"))
+      return refuse(400, "<Code>InvalidRequest</Code>");
+    if (request.target.find("uploadId") == std::string::npos) return responder({});
+    pending_responder_ = std::move(responder);
+    if (request.method == "POST") completion_timer_.StartAfter(kCompletionDelay);
+  }
+  void AcceptWebSocket(std::string_view, std::unique_ptr<WebSocket>) override {}
+
+  template <typename T, typename Method, typename... Arguments>
+  bool CallClient(Method method, const Arguments&... arguments) {
+    std::optional<bool> is_ok;
+    (client_.*method)("a", arguments..., [&](const Result<T>& result) { is_ok = result.IsOk(); });
+    EXPECT_TRUE(loop_.RunUntil([&] { return is_ok.has_value(); }, 60s));
+    return is_ok.value_or(false);
+  }
+
+  int request_count_ = 0;
+
+ private:
+  EventLoop loop_;
+  const std::unique_ptr<HttpServer> server_ =
+      *HttpServer::Start(loop_, *SocketAddress::Parse("127.0.0.1:0"), *this);
+  HttpResponder pending_responder_;
+  Timer completion_timer_{loop_,
+                          [this] { pending_responder_({.body = " <CompleteMultipartUploadResult/>"}); }};
+  S3Client client_{loop_,
+                   {.url = "http://" + server_->GetLocalAddress().ToString() + "/bucket",
+                    .region = "eu-west-1",
+                    .stall_timeout = 3s}};
+};
+
+TEST_F(S3StrictStoreTest, SignsWithAChecksumForTheRegionOfTheStore) {
+  for (const int expected_count : {2, 3}) {
+    EXPECT_TRUE(CallClient<std::monostate>(&S3Client::PutObject, "video/mp4", Bytes{1, 2}));
+    EXPECT_EQ(request_count_, expected_count);
+  }
+}
+
+TEST_F(S3StrictStoreTest, WaitsLongerForACompletionThanForAPart) {
+  EXPECT_FALSE(CallClient<std::string>(&S3Client::UploadPart, "id", 1, std::make_shared<const Bytes>(1)));
+  EXPECT_TRUE(CallClient<std::monostate>(&S3Client::CompleteUpload, "id", std::vector<std::string>{"tag"}));
+}
+
+// The expected value is from the signer of libcurl 7.88.
+TEST(S3SignatureTest, EqualsThatOfAnIndependentSigner) {
+  EXPECT_EQ(
+      SignS3Request(
+          {"GET",
+           "/a",
+           "",
+           {{"host", "127.0.0.1:24871"}, {"x-amz-content-sha256", "abc"}, {"x-amz-date", "20200101T000000Z"}},
+           "r",
+           "a",
+           "b"}),
+      "AWS4-HMAC-SHA256 Credential=a/20200101/r/s3/aws4_request, "
+      "SignedHeaders=host;x-amz-content-sha256;x-amz-date, "
+      "Signature=8acc166617fe25e880ccbf17bc872a9f5c0a43d9bce903d81c22bc134f749459");
 }
 
 TEST(S3AddressTest, OpensAFormerUrlAsTheConfiguredBucket) {

@@ -85,7 +85,15 @@ void SimulatedObjectStore::CompleteUpload(std::string key, std::string upload_id
     const auto upload = bucket_.uploads.extract({key, upload_id});
     if (!upload) return MakeNotFoundError(key);
     Bytes object;
-    for (const std::string& tag : entity_tags) AppendBytes(object, upload.mapped().at(std::stoull(tag)));
+    const size_t part_size = upload.mapped().at(1).size();
+    for (const std::string& tag : entity_tags) {
+      const Bytes& part = upload.mapped().at(std::stoull(tag));
+      // The rules of Amazon S3 and of Cloudflare R2.
+      if (&tag == &entity_tags.back() ? part.size() > part_size
+                                      : part.size() != part_size || part_size < kMinPartSize)
+        return Error{ErrorCode::kUnavailable, "part " + tag + " has an invalid size"};
+      AppendBytes(object, part);
+    }
     if (bucket_.corrupts_uploads) object.at(object.size() / 2) ^= 1;
     bucket_.objects[key] = std::move(object);
     return kOk;

@@ -13,6 +13,8 @@ import { waitUntilPasses } from "../browser/wait.js";
 const S3_PORT = 8333;
 const [ACCESS_KEY, SECRET_KEY] = ["test-access-key", "test-secret-key"];
 const BUCKET = "recordings";
+// Of the proxy's clock. It is within the 15 minutes that SeaweedFS allows.
+const CLOCK_OFFSET_MS = 600_000;
 
 /** SeaweedFS on fixed ports of the test's network namespace, and a proxy before it that can delay or refuse. */
 export class ObjectStore {
@@ -102,10 +104,22 @@ export class ObjectStore {
         .writeHead(this.refusalStatus, { Connection: "close" })
         .end("<Error><Code>SlowDown</Code></Error>");
     const { method, url: path, headers } = incoming;
+    const storeTime = new Date(Date.now() + CLOCK_OFFSET_MS);
+    const date = storeTime.toUTCString();
+    const signatureTime = Date.parse(headers["x-amz-date"].replace(/(....)(..)(.....)(..)/, "$1-$2-$3:$4:"));
+    if (!(Math.abs(signatureTime - storeTime) < CLOCK_OFFSET_MS / 2))
+      return outgoing
+        .writeHead(403, { Connection: "close", date })
+        .end("<Error><Code>RequestTimeTooSkewed</Code></Error>");
+    // As a bucket with Object Lock does. SeaweedFS compares the value with the body.
+    if (method === "PUT" && !headers["content-md5"])
+      return outgoing
+        .writeHead(400, { Connection: "close", date })
+        .end("<Error><Code>InvalidRequest</Code></Error>");
     const forwarded = request({ host: "127.0.0.1", port: S3_PORT, method, path, headers }, (response) =>
       response
         .on("error", () => outgoing.destroy())
-        .pipe(outgoing.writeHead(response.statusCode, response.headers)),
+        .pipe(outgoing.writeHead(response.statusCode, { ...response.headers, date })),
     );
     incoming.pipe(forwarded.on("error", () => outgoing.destroy()));
   }

@@ -12,5 +12,8 @@ turn of every other holder, also of 0.2.0. An attempt that fails at once is retr
 
 **Test.** `StalledUploadTest.AnotherHolderMakesSecondAttempt` fails without the fix (run). On real processes, the last of nine recordings was uploaded after 181 s.
 
-**Open.** The first attempt still lasts two minutes, so the takeover takes about three instead of one: `StalledUploadTest.AnotherHolderTakesOverAfterOneMinute`.
+**What that left.** The first attempt still lasted two minutes, so the takeover took about three instead of one: `StalledUploadTest.AnotherHolderTakesOverAfterOneMinute`.
 A claim has no progress marker, so another holder cannot tell a stalled upload from a long one.
+
+**Second fix.** The uploader can tell. It repeats a request only for 15 s plus the time that the upload had run, since a new attempt then costs less than waiting.
+`StalledUploadTest.AnotherReplicaNodeTakesOverAfterOneMinute` was expected to fail, and now passes. A short upload that meets one timeout starts again.

@@ -15,20 +15,22 @@
 namespace ronde {
 namespace {
 
-constexpr size_t kPartSize = 8 << 20;
-// Parts grow by kPartSize after each this many, so that ObjectStore::kMaxPartCount of them hold 460 GB.
-constexpr size_t kPartsPerSize = 1000;
 // A month of video.
 constexpr size_t kMaxManifestSize = 512 << 20;
 constexpr TimeDelta kMaxBurst = 20ms;
 // Of one request, so that a brief fault of the store does not restart a long upload.
 constexpr int kMaxAttemptCount = 4;
 constexpr BackoffPolicy kRetryPolicy = {.initial_delay = 1s, .max_delay = 8s};
+// A request is repeated for this long, plus the time that the upload has taken before it. A new attempt then
+// costs less than waiting, and another node may make it.
+constexpr TimeDelta kMinRetryDuration = 15s;
 
 // The MP4 file so far. A worker thread extends it while the upload waits, and can outlive the upload.
 struct VideoFile {
-  explicit VideoFile(size_t entry_count) : seek_index(entry_count) {}
+  explicit VideoFile(const Playlist& playlist)
+      : part_size(SelectPartSize(playlist.entries.back().start_time)), seek_index(playlist.entries.size()) {}
 
+  const size_t part_size;
   Bytes part;  // Not yet uploaded.
   uint64_t size = 0;
   Sha256 hash;  // Of the parts that were read back.
@@ -41,7 +43,7 @@ struct VideoFile {
   SpeechTracks speech;
 
   void AppendData(ByteView data) {
-    part.reserve(kPartSize + (1 << 20));
+    part.reserve(part_size + (1 << 20));
     AppendBytes(part, data);
     size += data.size();
   }
@@ -96,7 +98,8 @@ class UploadAttempt {
     const Result<RecordingTimeline> timeline = co_await ReadUploadTimeline(context_, recording_.id);
     if (!timeline) co_return timeline.GetError();
     const Playlist playlist = CreatePlaylist(*timeline, PlaylistKind::kSnapshot);
-    file_ = std::make_shared<VideoFile>(playlist.entries.size());
+    if (playlist.entries.empty()) co_return Error{ErrorCode::kInternal, "the timeline is empty"};
+    file_ = std::make_shared<VideoFile>(playlist);
     Status status = co_await UploadVideo(playlist, timeline->track_segment_indexes);
     for (const Range& range : parts_) {
       if (status) status = co_await VerifyPart(range);
@@ -122,10 +125,13 @@ class UploadAttempt {
   template <typename T, typename Method, typename... Arguments>
   Task<Result<T>> CallWithRetries(Method method, const Arguments&... arguments) {
     Backoff backoff(kRetryPolicy);
+    const Timestamp request_time = context_.recording.scheduler.GetNow();
+    const Timestamp deadline = request_time + kMinRetryDuration + (request_time - start_time_);
     while (true) {
       Result<T> result = co_await context_.CallStore<T>(method, arguments...);
       if (result || result.GetError().code == ErrorCode::kNotFound ||
-          backoff.GetRetryCount() + 1 == kMaxAttemptCount)
+          backoff.GetRetryCount() + 1 == kMaxAttemptCount ||
+          context_.recording.scheduler.GetNow() >= deadline)
         co_return result;
       co_await SleepFor(context_.recording.scheduler, backoff.TakeDelay(context_.recording.scheduler));
     }
@@ -137,17 +143,16 @@ class UploadAttempt {
   }
 
   Task<Status> UploadVideo(const Playlist& playlist, const std::vector<uint64_t>& track_segment_indexes) {
-    if (playlist.entries.empty()) co_return Error{ErrorCode::kInternal, "the timeline is empty"};
     Status status = kOk;
     for (const PlaylistEntry& entry : playlist.entries) {
       if (status) status = co_await AppendEntry(entry);
-      if (status && IsPartFull()) status = co_await FinishPart();
+      while (status && IsPartFull()) status = co_await FinishPart();
     }
     for (const uint64_t index : track_segment_indexes) {
       if (!status) break;
       const Result<Segment> segment = co_await ReadSegment(index);
       status = segment ? file_->AppendTrackSegment(index, *segment) : Status(segment.GetError());
-      if (status && IsPartFull()) status = co_await FinishPart();
+      while (status && IsPartFull()) status = co_await FinishPart();
     }
     if (status && !file_->part.empty()) status = co_await FinishPart();
     if (!status) co_return status;
@@ -198,13 +203,17 @@ class UploadAttempt {
     co_return *status;
   }
 
-  bool IsPartFull() const { return file_->part.size() >= kPartSize * (1 + parts_.size() / kPartsPerSize); }
+  bool IsPartFull() const { return file_->part.size() >= file_->part_size; }
 
   Task<Status> FinishPart() {
-    parts_.push_back({file_->size - file_->part.size(), file_->part.size()});
+    Bytes part = std::exchange(file_->part, {});
+    const size_t size = std::min(part.size(), file_->part_size);
+    parts_.push_back({file_->size - part.size(), size});
     entity_tags_.emplace_back();
-    if (parts_.size() > 1) co_return co_await UploadPart(parts_.size() - 1, file_->part);
-    first_part_ = std::exchange(file_->part, {});
+    AppendBytes(file_->part, ByteView(part).subspan(size));
+    part.resize(size);
+    if (parts_.size() > 1) co_return co_await UploadPart(parts_.size() - 1, part);
+    first_part_ = std::move(part);
     co_return kOk;
   }
 
@@ -273,6 +282,7 @@ class UploadAttempt {
   const StoredRecording recording_;
   const ObjectKeys keys_;
   const std::string upload_id_;
+  const Timestamp start_time_ = context_.recording.scheduler.GetNow();
   SpeechReader speech_reader_{context_.recording, context_.reader};
   std::shared_ptr<VideoFile> file_;
   // It has the seek index, so it is uploaded last.
@@ -300,6 +310,15 @@ Task<Status> VerifyManifest(UploadContext& context, StoredRecording recording) {
 }
 
 }  // namespace
+
+size_t SelectPartSize(TimeDelta duration) {
+  constexpr size_t kMinSize = 8 << 20;
+  // ObjectStore::kMaxPartCount parts of it hold 500 GB.
+  constexpr size_t kMaxSize = 48 << 20;
+  // About ten times the rate of an ordinary recording.
+  constexpr size_t kMaxBytesPerSecond = 2 << 20;
+  return std::clamp(duration / 1s * kMaxBytesPerSecond / ObjectStore::kMaxPartCount, kMinSize, kMaxSize);
+}
 
 Task<Result<RecordingTimeline>> ReadUploadTimeline(UploadContext& context, RecordingId recording_id) {
   Result<RecordingTimeline> timeline =

@@ -7,6 +7,10 @@ namespace ronde {
 // Fails while a sealed segment is unreachable. A ledger whose end is unknown leaves a gap.
 Task<Result<RecordingTimeline>> ReadUploadTimeline(UploadContext& context, RecordingId recording_id);
 
+// Returns the size of every part but the last for a recording of `duration`. Some stores refuse unequal
+// parts.
+size_t SelectPartSize(TimeDelta duration);
+
 // Writes the objects of `recording`, which has stopped, under the number `attempt_count` of its record, and
 // reads them back. `upload_id` is that of an empty multipart upload of the MP4 file. The manifest is written
 // last.

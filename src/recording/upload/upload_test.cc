@@ -171,9 +171,7 @@ TEST_F(StalledUploadTest, AnotherReplicaNodeMakesSecondAttempt) {
   ExpectOnlyUploadedCopy();
 }
 
-TEST_F(StalledUploadTest, AnotherReplicaNodeTakesOverAfterOneMinute) {
-  ExpectKnownIssue("OP-54", WaitForCopy(70s));
-}
+TEST_F(StalledUploadTest, AnotherReplicaNodeTakesOverAfterOneMinute) { EXPECT_TRUE(WaitForCopy(70s)); }
 
 TEST_F(UploadTest, RevokedUploaderThatContinuesLeavesNothingBehind) {
   bucket.latency = 1s;
