@@ -104,6 +104,32 @@ test("Chromium plays a link over HTTPS from the middle of a live recording to it
     }),
   ));
 
+test("Chromium starts a live link whose files it has all loaded", async (context) => {
+  const cluster = await Cluster.start(context, ["--nodes=3"]);
+  const browser = await chromium.launch({ executablePath: CHROMIUM });
+  cluster.browsers.push(browser);
+  const client = spawn(RONDE, ["call", "join", "demo", "--publish-demo", "--count=2"], {
+    cwd: cluster.directory,
+    stdio: "ignore",
+  });
+  context.after(() => client.kill("SIGKILL"));
+  const url = cluster.runCommand("recording", "link", cluster.runCommand("recording", "start", "demo"));
+  const page = await browser.newPage();
+  const loadedFiles = new Set();
+  page.on("response", (response) => response.url().endsWith(".m4s") && loadedFiles.add(response.url()));
+  await page.goto(new URL("/healthz", url).href);
+  await page.setContent(`<video src="${url}" muted preload="auto"></video>`);
+  await waitUntilPasses(() => assert.ok(loadedFiles.size >= 3));
+  const error = await page.$eval("video", (video) => {
+    video.play().catch(() => {});
+    return new Promise((resolve) => {
+      video.onerror = () => resolve(video.error.message);
+      video.ontimeupdate = () => video.currentTime > 7 && resolve(null);
+    });
+  });
+  assert.equal(error, null);
+});
+
 test(
   "Chromium plays a link whose last entries are very short",
   { skip: !process.env.RONDE_ASSERT_TARGETS && "on a busy machine the pauses can cost the node its lease" },

@@ -7,6 +7,7 @@
 #include "base/io/task.h"
 #include "gateway/api/integer_parameter.h"
 #include "gateway/api/json_conversion.h"
+#include "gateway/api/link_progress.h"
 #include "gateway/api/playback_link.h"
 #include "gateway/api/playback_queue.h"
 #include "gateway/api/recording_requests.h"
@@ -34,6 +35,9 @@ constexpr TimeDelta kMaxLinkLifetime = 7 * 24h;
 // Chromium gives up on a live playlist with fewer files, so the answer to a link waits for them.
 constexpr size_t kMinLiveFileCount = 3;
 constexpr TimeDelta kLivePlaylistTimeout = 20s;
+// Chromium reloads a live playlist when playback starts. It fails if that adds no file, so the answer
+// to a link that knows the newest file waits for the next. hls.js allows 10 s.
+constexpr TimeDelta kNextFileTimeout = 8s;
 constexpr TimeDelta kLivePlaylistPollInterval = 500ms;
 // The segments that are searched for one's late audio. They span kMaxAudioLateness also with a gap after each
 // frame.
@@ -182,24 +186,65 @@ bool IsPlayable(std::string_view playlist) {
   return offset != std::string_view::npos || playlist.ends_with("#EXT-X-ENDLIST\n");
 }
 
+// Returns the path parameter "parts" of the playlist's last file. It is empty if the playlist has ended.
+std::string_view FindNewestFile(std::string_view playlist) {
+  constexpr std::string_view kSuffix = "/media.m4s\n";
+  if (!playlist.ends_with(kSuffix)) return {};
+  playlist.remove_suffix(kSuffix.size());
+  return playlist.substr(playlist.rfind('/') + 1);
+}
+
+// Unlike the playlist, the response is cheap to copy for each waiting request.
+Task<HttpResponse> ReadNewestFile(RecordingService& service, RecordingId recording_id,
+                                  UnreachableSegments unreachable) {
+  HttpResponse response = co_await ReadPlaylist(service, recording_id, PlaylistKind::kLive, unreachable);
+  response.body = std::string(FindNewestFile(response.body));
+  co_return response;
+}
+
 // A link's request waits outside the queue, where it delays no other request.
-Task<HttpResponse> WaitForPlaylist(PlaybackContext context, PlaybackQueue& queue, PlaylistKind kind,
-                                   ApiRequest request) {
+Task<HttpResponse> WaitForPlaylist(PlaybackContext context, PlaybackQueue& queue, LinkProgress& link_progress,
+                                   PlaylistKind kind, ApiRequest request) {
   const Result<UnreachableSegments> unreachable = ParseTimelineRequest(request);
   if (!unreachable) co_return MakeErrorResponse(unreachable.GetError());
-  const bool is_link = request.path_parameters.contains("token");
-  const Timestamp deadline = context.scheduler.GetNow() + (is_link ? kLivePlaylistTimeout : 0s);
-  while (true) {
-    Channel<HttpResponse> responses;
+  const RecordingId& id = request.path_parameters.at("id");
+  const auto token = request.path_parameters.find("token");
+  const Timestamp start_time = context.scheduler.GetNow();
+  Channel<HttpResponse> responses;
+  const auto request_playlist = [&] {
     queue.AddRequest(kind == PlaylistKind::kLive ? "live" : "snapshot", request, /*weight=*/1,
-                     std::bind_front(ReadPlaylist, std::ref(context.service),
-                                     request.path_parameters.at("id"), kind, *unreachable),
+                     std::bind_front(ReadPlaylist, std::ref(context.service), id, kind, *unreachable),
                      responses.CreateCallback());
-    HttpResponse response = co_await responses.Receive();
-    if (response.status != 200 || IsPlayable(response.body) || context.scheduler.GetNow() >= deadline)
-      co_return response;
-    co_await SleepFor(context.scheduler, kLivePlaylistPollInterval);
+  };
+  // The requests poll at the same times, so that they share their reads.
+  const auto get_poll_delay = [&] {
+    return kLivePlaylistPollInterval -
+           context.scheduler.GetNow().time_since_epoch() % kLivePlaylistPollInterval;
+  };
+  request_playlist();
+  HttpResponse response = co_await responses.Receive();
+  if (token == request.path_parameters.end()) co_return response;
+  while (response.status == 200 && !IsPlayable(response.body) &&
+         context.scheduler.GetNow() < start_time + kLivePlaylistTimeout) {
+    co_await SleepFor(context.scheduler, get_poll_delay());
+    request_playlist();
+    response = co_await responses.Receive();
   }
+  const std::string newest_file(FindNewestFile(response.body));
+  if (!newest_file.empty() && link_progress.HasFile(token->second, newest_file)) {
+    response = {.body = newest_file};
+    while (response.body == newest_file && context.scheduler.GetNow() < start_time + kNextFileTimeout) {
+      co_await SleepFor(context.scheduler, get_poll_delay());
+      queue.AddRequest("newest", request, /*weight=*/1,
+                       std::bind_front(ReadNewestFile, std::ref(context.service), id, *unreachable),
+                       responses.CreateCallback());
+      response = co_await responses.Receive();
+    }
+    request_playlist();
+    response = co_await responses.Receive();
+  }
+  link_progress.AddListedFile(token->second, FindNewestFile(response.body));
+  co_return response;
 }
 
 struct MediaFileSources {
@@ -304,9 +349,13 @@ Task<HttpResponse> ReadMediaFile(PlaybackContext context, RecordingId recording_
 }
 
 void SendMediaFile(const PlaybackContext& context, const std::shared_ptr<PlaybackQueue>& queue,
-                   const ApiRequest& request, HttpResponder responder) {
-  const Result<std::vector<PlaylistEntry>> parts = ParseParts(request.path_parameters);
+                   const std::shared_ptr<LinkProgress>& link_progress, const ApiRequest& request,
+                   HttpResponder responder) {
+  const Parameters& parameters = request.path_parameters;
+  const Result<std::vector<PlaylistEntry>> parts = ParseParts(parameters);
   if (!parts) return responder(MakeErrorResponse(parts.GetError()));
+  if (parameters.contains("token") && parameters.contains("parts"))
+    link_progress->AddRequestedFile(parameters.at("token"), parameters.at("parts"));
   int weight = 0;
   for (const PlaylistEntry& part : *parts)
     weight += 1 + static_cast<int>(std::max(part.duration, GetSpeechDuration(part)) / kDurationPerWeight);
@@ -366,6 +415,7 @@ void HandleLinkRequest(const PlaybackContext& context, const HttpRouter::Handler
 void AddPlaybackRoutes(HttpRouter& router, const PlaybackContext& context) {
   const auto tasks = std::make_shared<TaskSet>(context.scheduler);
   const auto queue = std::make_shared<PlaybackQueue>(context.scheduler);
+  const auto link_progress = std::make_shared<LinkProgress>();
   WorkerPool& worker_pool = context.worker_pool;
   router.AddRoute("POST", "/v1/recordings/{id}/links", std::bind_front(CreateLink, context));
   AddTrackRoutes(router, context.service, queue);
@@ -382,10 +432,12 @@ void AddPlaybackRoutes(HttpRouter& router, const PlaybackContext& context) {
                     std::bind_front(HandleLinkRequest, context, handler), HttpRouter::Access::kPublic);
   };
   for (const PlaylistKind kind : {PlaylistKind::kLive, PlaylistKind::kSnapshot}) {
-    add_route(kind == PlaylistKind::kLive ? "live.m3u8" : "snapshot.m3u8",
-              [context, tasks, queue, kind](const ApiRequest& request, HttpResponder responder) {
-                tasks->AddTask(WaitForPlaylist(context, *queue, kind, request), std::move(responder));
-              });
+    add_route(
+        kind == PlaylistKind::kLive ? "live.m3u8" : "snapshot.m3u8",
+        [context, tasks, queue, link_progress, kind](const ApiRequest& request, HttpResponder responder) {
+          tasks->AddTask(WaitForPlaylist(context, *queue, *link_progress, kind, request),
+                         std::move(responder));
+        });
   }
   add_route("init.mp4", [&worker_pool, queue](const ApiRequest& request, HttpResponder responder) {
     queue->AddRequest(
@@ -396,7 +448,7 @@ void AddPlaybackRoutes(HttpRouter& router, const PlaybackContext& context) {
   for (const char* path : {"segments/{index}/{start_us}/{begin_tick}/{tick_count}/media.m4s",
                            "gaps/{duration_us}/{start_us}/{begin_tick}/{tick_count}/media.m4s",
                            "segments/{parts}/media.m4s", "gaps/{parts}/media.m4s"})
-    add_route(path, std::bind_front(SendMediaFile, context, queue));
+    add_route(path, std::bind_front(SendMediaFile, context, queue, link_progress));
 }
 
 }  // namespace ronde

@@ -251,6 +251,40 @@ TEST_F(StalledSpeechTest, ChangesNoUriOrFileThatLivePlayerHasFetched) {
   ExpectSpeechOnceAndInOrder();
 }
 
+TEST_F(StalledSpeechTest, PlaylistOfALinkThatHasTheNewestFileWaitsForTheNext) {
+  const auto sink = services[1].CreateWriter(id, Epoch{7}, [] {});
+  WriteFrames(*sink, 490);
+  const auto create_link = [&](const char* body) {
+    return std::string(RequestJson("POST", "/" + id + "/links", body).at("path").as_string());
+  };
+  const std::string link = create_link(R"({"ttl_s": 100})");
+  const std::string other_link = create_link(R"({"ttl_s": 200})");
+  // Returns the number of new files in the answer.
+  const auto reload_playlist = [&](const std::string& target) {
+    const std::vector<std::string> uris = ListPlaylistUris(ReadPlaylist());
+    EXPECT_EQ(GetStatusWithoutKey(link.substr(0, link.rfind('/') + 1) + uris.back()), 200);
+    std::optional<std::string> playlist;
+    router.HandleRequest({"GET", target}, [&](const HttpResponse& response) { playlist = response.body; });
+    for (int count = 0; count < 120 && !playlist; ++count) WriteFrames(*sink, 1);
+    return ListPlaylistUris(playlist.value()).size() - uris.size();
+  };
+  EXPECT_EQ(reload_playlist(other_link), 0);
+  EXPECT_EQ(reload_playlist(link), 1);
+  // The newest file was only listed.
+  std::optional<std::string> playlist;
+  const size_t uri_count = ListPlaylistUris(ReadPlaylist()).size();
+  router.HandleRequest({"GET", link}, [&](const HttpResponse& response) { playlist = response.body; });
+  WriteFrames(*sink, 120);
+  EXPECT_EQ(ListPlaylistUris(playlist.value()).size(), uri_count + 1);
+
+  // Without further video, the answer follows the timeout.
+  world.RunFor(20s);
+  GetStatusWithoutKey(link.substr(0, link.rfind('/') + 1) + ListPlaylistUris(ReadPlaylist()).back());
+  const Timestamp start_time = world.GetNow();
+  EXPECT_EQ(GetStatusWithoutKey(link), 200);
+  EXPECT_LT(world.GetNow() - start_time, 9s);
+}
+
 TEST_F(StalledSpeechTest, PlaysInSegmentsOfThePreviousWriterAndUpToTheStop) {
   ScheduleSpeech(2s);
   WriteFrames(*services[1].CreateWriter(id, Epoch{7}, [] {}), 180);

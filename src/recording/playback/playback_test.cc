@@ -226,6 +226,18 @@ TEST(PlaylistTest, LivePlaylistJoinsShortEntriesAndOnlyGrows) {
   EXPECT_EQ(ListPlaylistUris(previous_text).size(), 8);
 }
 
+TEST(PlaylistTest, LivePlaylistKeepsItsTargetDuration) {
+  for (TimeDelta segment_duration = 33ms; segment_duration < 2700ms; segment_duration += 161ms) {
+    for (TimeDelta gap_duration = 200ms; gap_duration < 10s; gap_duration += 310ms) {
+      RecordingTimeline timeline = CreateInterruptedTimeline(4, segment_duration, gap_duration);
+      timeline.segments.front().lead_duration = 500ms;
+      const std::string text = FormatPlaylist(CreatePlaylist(timeline, PlaylistKind::kLive));
+      ASSERT_THAT(text, testing::HasSubstr("#EXT-X-TARGETDURATION:4\n"));
+      ASSERT_THAT(text, testing::Not(testing::ContainsRegex("#EXTINF:(0|4\\.[5-9]|5)")));
+    }
+  }
+}
+
 // Each gap has the given reason, and each ledger its own clock offset.
 RecordingTimeline GenerateTimeline(GapReason reason) {
   RecordingTimeline timeline;

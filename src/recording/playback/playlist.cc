@@ -26,6 +26,9 @@ constexpr TimeDelta kMinEntryDuration = 1ms;
 constexpr TimeDelta kMaxTotalGapDuration = 25h;
 // Of a live playlist's files.
 constexpr TimeDelta kMinFileDuration = 1s;
+// Of a gap entry that a live playlist may join with the entries before it. The file then stays within the
+// target duration, which must not change (RFC 8216, section 6.2.1).
+constexpr TimeDelta kMaxJoinedGapDuration = 2500ms;
 // A live playlist waits this long for an edge that does not save its speech.
 constexpr TimeDelta kMaxSpeechDelay = 3 * kMaxAudioLateness;
 constexpr std::string_view kMapPrefix = "#EXT-X-MAP:URI=\"";
@@ -57,7 +60,8 @@ void AppendEntry(Playlist& playlist, PlaylistEntry entry, uint32_t frame_count,
 }
 
 // Deducts the gap from `remaining_duration`, or else shortens it. Returns the omitted duration.
-TimeDelta AppendGap(Playlist& playlist, TimeDelta end_time, TimeDelta& remaining_duration) {
+TimeDelta AppendGap(Playlist& playlist, PlaylistKind kind, TimeDelta end_time,
+                    TimeDelta& remaining_duration) {
   const TimeDelta duration = std::max(0us, end_time - GetEndTime(playlist));
   TimeDelta omitted_duration{};
   if (duration <= remaining_duration) {
@@ -67,8 +71,12 @@ TimeDelta AppendGap(Playlist& playlist, TimeDelta end_time, TimeDelta& remaining
     end_time -= omitted_duration;
   }
   for (TimeDelta time = GetEndTime(playlist); end_time - time >= kMinEntryDuration;
-       time = GetEndTime(playlist))
-    AppendEntry(playlist, {std::nullopt, time, std::min(end_time - time, kMaxGapEntryDuration)}, 0);
+       time = GetEndTime(playlist)) {
+    const bool may_be_joined = kind == PlaylistKind::kLive && !playlist.entries.empty() &&
+                               playlist.entries.back().duration < kMinFileDuration;
+    const TimeDelta max_duration = may_be_joined ? kMaxJoinedGapDuration : kMaxGapEntryDuration;
+    AppendEntry(playlist, {std::nullopt, time, std::min(end_time - time, max_duration)}, 0);
+  }
   return omitted_duration;
 }
 
@@ -184,7 +192,7 @@ Playlist CreatePlaylist(const RecordingTimeline& timeline, PlaylistKind kind) {
     size_t begin_index = playlist.entries.size();
     if (follows_gap) {
       const TimeDelta duration =
-          AppendGap(playlist, start_time - segment.lead_duration, remaining_gap_duration);
+          AppendGap(playlist, kind, start_time - segment.lead_duration, remaining_gap_duration);
       if (segment.has_separate_audio)
         AddSpeechRanges(timeline, origin + omitted_duration, begin_index, playlist);
       begin_index = playlist.entries.size();
@@ -211,7 +219,8 @@ Playlist CreatePlaylist(const RecordingTimeline& timeline, PlaylistKind kind) {
       (timeline.segments.empty() || timeline.gaps.back().end_time > timeline.segments.back().end_time);
   if (playlist.has_ended && ends_with_gap) {
     const size_t begin_index = playlist.entries.size();
-    AppendGap(playlist, timeline.gaps.back().end_time - origin - omitted_duration, remaining_gap_duration);
+    AppendGap(playlist, kind, timeline.gaps.back().end_time - origin - omitted_duration,
+              remaining_gap_duration);
     if (timeline.has_separate_audio)
       AddSpeechRanges(timeline, origin + omitted_duration, begin_index, playlist);
   }
@@ -231,11 +240,12 @@ std::string FormatPlaylist(const Playlist& playlist) {
     max_duration = std::max(max_duration, duration);
     files += fmt::format("#EXTINF:{:.6f},\n{}\n", ToSeconds(duration), FormatUri(parts));
   }
+  // The target bounds the durations after rounding to the nearest second (RFC 8216, section 4.3.3.1).
   std::string text = fmt::format(
       "#EXTM3U\n#EXT-X-VERSION:7\n#EXT-X-TARGETDURATION:{}\n#EXT-X-MEDIA-SEQUENCE:0\n"
       "#EXT-X-PLAYLIST-TYPE:EVENT\n"
       "#EXT-X-INDEPENDENT-SEGMENTS\n{}init.mp4\"\n",
-      ceil<std::chrono::seconds>(max_duration).count(), kMapPrefix);
+      (max_duration + 500ms) / 1s, kMapPrefix);
   text += files;
   if (playlist.has_ended) text += "#EXT-X-ENDLIST\n";
   return text;
