@@ -1,4 +1,5 @@
 import { RondeError } from "./error.js";
+import { Handshake } from "./handshake.js";
 import type { ClientMessage, ListedParticipant, NodeMessage, ParticipantChanges } from "./protocol.js";
 import { FIRST_STANDBY_PREFERENCE_MS, SPARE_STANDBY_DELAY_MS } from "./reconnect_policy.js";
 import { waitForDuration } from "./timers.js";
@@ -42,51 +43,39 @@ export class SignallingConnection {
     timeoutMs: number,
     { spareUrls, maxPendingCount }: SpareStandbys = { spareUrls: [], maxPendingCount: 0 },
   ): Promise<SignallingConnection> {
-    const sockets: WebSocket[] = [];
-    const handshakeDurationsMs = new Map<WebSocket, number>();
-    const openSocket = (url: string, socketTimeoutMs: number) => {
-      const startTime = performance.now();
-      const socket = new WebSocket(url);
-      sockets.push(socket);
-      return new Promise<WebSocket>((resolve, reject) => {
-        socket.onopen = () => {
-          handshakeDurationsMs.set(socket, performance.now() - startTime);
-          resolve(socket);
-        };
-        socket.onclose = reject;
-        setTimeout(reject, socketTimeoutMs);
-      });
-    };
-    const handshakes = urls.map((url) => openSocket(url, timeoutMs));
+    const handshakes = urls.map((url) => new Handshake(url, timeoutMs));
     // Firefox opens one WebSocket per address at a time, so a node that hangs would block the next one.
-    const [first, second] = sockets;
+    const [first, second] = handshakes;
     if (first && second && new URL(first.url).hostname === new URL(second.url).hostname)
-      setTimeout(() => first.readyState === WebSocket.CONNECTING && first.close(), timeoutMs / 2);
+      setTimeout(() => first.isPending && first.close(), timeoutMs / 2);
     const deadline = performance.now() + timeoutMs;
+    const waitForOpening = (handshake: Handshake) => handshake.opened.then(() => handshake);
     const waitForHandshake = () =>
       Promise.race([
-        Promise.any(handshakes).catch(() => undefined),
+        Promise.any(handshakes.map(waitForOpening)).catch(() => undefined),
         waitForDuration(SPARE_STANDBY_DELAY_MS).then(() => "hanging" as const),
       ]);
-    let fastestSocket;
+    let fastest;
     let spareIndex = 0;
     let leadMs = FIRST_STANDBY_PREFERENCE_MS;
-    while ((fastestSocket = await waitForHandshake()) === "hanging") {
+    while ((fastest = await waitForHandshake()) === "hanging") {
       leadMs = 0;
       for (let count = 0; count < spareUrls.length && performance.now() < deadline; ++count) {
-        const pendingSockets = sockets.filter((socket) => socket.readyState === WebSocket.CONNECTING);
-        if (pendingSockets.length >= maxPendingCount) break;
+        const pendingHandshakes = handshakes.filter((handshake) => handshake.isPending);
+        if (pendingHandshakes.length >= maxPendingCount) break;
         const { href } = new URL(spareUrls[spareIndex++ % spareUrls.length]!);
-        if (!pendingSockets.some((socket) => socket.url === href))
-          handshakes.push(openSocket(href, deadline - performance.now()));
+        if (!pendingHandshakes.some((handshake) => handshake.url === href))
+          handshakes.push(new Handshake(href, deadline - performance.now()));
       }
     }
     const lead = waitForDuration(leadMs).then(() => undefined);
-    const firstSocket = (await Promise.race([handshakes[0], lead]).catch(() => undefined)) ?? fastestSocket;
-    for (const socket of sockets) if (socket !== firstSocket) socket.close();
-    if (!firstSocket) throw new RondeError("unavailable", `cannot connect to ${urls.join(" or ")}`);
+    const selected =
+      (await Promise.race([first && waitForOpening(first), lead]).catch(() => undefined)) ?? fastest;
+    for (const handshake of handshakes) if (handshake !== selected) handshake.close();
+    if (!selected) throw new RondeError("unavailable", `cannot connect to ${urls.join(" or ")}`);
+    const { socket, durationMs } = await selected.opened;
     // TCP and the WebSocket upgrade take one round trip each.
-    return new SignallingConnection(firstSocket, handshakeDurationsMs.get(firstSocket)! / 2);
+    return new SignallingConnection(socket, durationMs / 2);
   }
 
   get url(): string {
