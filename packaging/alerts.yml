@@ -1,4 +1,5 @@
 # Prometheus alert rules for Ronde. They expect one scrape job named "ronde" (docs/operate/monitoring.md).
+# Rules about the state of a cell take its name from ronde_node_info. A single cluster has no such label.
 groups:
   - name: ronde
     rules:
@@ -8,18 +9,34 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} is down or cut off. Its calls have moved."
+      - alert: RondeAllNodesDown
+        expr: >-
+          count by (cell) (last_over_time(ronde_node_info[1d]) and on (job, instance) up)
+          unless count by (cell) (ronde_node_info and on (job, instance) ronde_has_lease == 1)
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ with $labels.cell }}Cell {{ . }}: {{ end }}Every node is down or cut off."
+      - alert: RondeDirectoryUnreachable
+        expr: >-
+          sum by (cell) (rate(ronde_directory_errors_total[3m]) * on (job, instance) group_left (cell) ronde_node_info)
+          / sum by (cell) (rate(ronde_directory_transactions_total[3m]) * on (job, instance) group_left (cell) ronde_node_info) > 0.5
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ with $labels.cell }}Cell {{ . }}: {{ end }}The directory does not answer. Only calls with a regional ID can start, and no cell is taken over."
       - alert: RondeControlHostsUnreachable
-        expr: avg(ronde_reaches_monitors) < 0.5
+        expr: avg by (cell) (ronde_reaches_monitors * on (job, instance) group_left (cell) ronde_node_info) < 0.5
         for: 30s
         labels: { severity: critical }
         annotations:
-          summary: Most nodes reach no majority of the monitors. New encodes are refused, and none fails over.
+          summary: "{{ with $labels.cell }}Cell {{ . }}: {{ end }}Most nodes reach no majority of the monitors. New encodes are refused, and none fails over."
       - alert: RondeEtcdUnreachable
-        expr: avg(ronde_reaches_etcd) < 0.5
+        expr: avg by (cell) (ronde_reaches_etcd * on (job, instance) group_left (cell) ronde_node_info) < 0.5
         for: 30s
         labels: { severity: critical }
         annotations:
-          summary: etcd answers less than half of the nodes. No recording starts, and no encode fails over.
+          summary: "{{ with $labels.cell }}Cell {{ . }}: {{ end }}etcd answers less than half of the nodes. No recording starts, and no encode fails over."
       - alert: RondeNodeDetached
         expr: ronde_is_detached == 1
         for: 1m
@@ -27,21 +44,23 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot reach etcd, and takes no new work."
       - alert: RondeEtcdFull
-        expr: sum(increase(ronde_metadata_out_of_space_errors_total[5m])) > 0
+        expr: sum by (cell) (increase(ronde_metadata_out_of_space_errors_total[5m]) * on (job, instance) group_left (cell) ronde_node_info) > 0
         labels: { severity: critical }
         annotations:
-          summary: etcd has reached its quota. Nodes cannot register, and no encode or recording starts.
+          summary: "{{ with $labels.cell }}Cell {{ . }}: {{ end }}etcd has reached its quota. Nodes cannot register, and no encode or recording starts."
       - alert: RondeNodeRevoked
         expr: increase(ronde_membership_self_revocations_total[10m]) > 0
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} was declared failed while it ran. Check its CPU and network."
       - alert: RondeEncoderSlotsLow
-        expr: sum(ronde_encoder_slots_used) / sum(ronde_encoder_slots) > 0.85
+        expr: >-
+          sum by (cell) (ronde_encoder_slots_used * on (job, instance) group_left (cell) ronde_node_info)
+          / sum by (cell) (ronde_encoder_slots * on (job, instance) group_left (cell) ronde_node_info) > 0.85
         for: 5m
         labels: { severity: warning }
         annotations:
-          summary: Over 85% of the encoder slots are in use. Add nodes.
+          summary: "{{ with $labels.cell }}Cell {{ . }}: {{ end }}Over 85% of the encoder slots are in use. Add nodes."
       - alert: RondeRenditionsRefused
         expr: sum(ronde_refused_renditions) > 0
         for: 1m
@@ -73,10 +92,10 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} lacks the capacity for its clients, and sends them less video."
       - alert: RondeRecordingCatalogIncomplete
-        expr: max(ronde_is_recording_catalog_complete) == 0
+        expr: max by (cell) (ronde_is_recording_catalog_complete * on (job, instance) group_left (cell) ronde_node_info) == 0
         labels: { severity: critical }
         annotations:
-          summary: etcd was restored. Recordings are unavailable until "ronde cluster restore" has completed.
+          summary: '{{ with $labels.cell }}Cell {{ . }}: {{ end }}etcd was restored. Recordings are unavailable until "ronde cluster restore" has completed.'
       - alert: RondeRecordingsDegraded
         expr: sum(ronde_degraded_recordings) > 0
         for: 5m

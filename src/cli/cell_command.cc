@@ -14,14 +14,24 @@ Result<int> ListCells(const ApiOptions& options) {
   if (!listing) return listing.GetError();
   if (listing->at("cells").as_array().empty())
     return options.PrintResult(*listing, "The cluster is not part of a deployment of cells.\n");
-  std::string text = FormatObjectTable(listing->at("cells"), {{"CELL", "/name"},
-                                                              {"REGION", "/region"},
-                                                              {"STATE", "/state"},
-                                                              {"PROTECTION", "/protection"},
-                                                              {"PARTNER", "/partner"},
-                                                              {"FIRST NODE", "/first_node_id"},
-                                                              {"LAST NODE", "/last_node_id"},
-                                                              {"URLS", "/public_urls"}});
+  // The table's states are those that an operator has set. Only the cells can tell whether they run.
+  const Result<json::value> status = options.client.SendApiRequest("GET", "/v1/cluster");
+  json::value rows = listing->at("cells");
+  for (json::value& cell : rows.as_array()) {
+    if (!status || cell.at("state") == "retired") continue;
+    const bool is_unreachable =
+        std::ranges::count(status->at("unreachable_cells").as_array(), cell.at("name")) > 0;
+    cell.as_object()["answers"] = is_unreachable ? "no" : "yes";
+  }
+  std::string text = FormatObjectTable(rows, {{"CELL", "/name"},
+                                              {"REGION", "/region"},
+                                              {"STATE", "/state"},
+                                              {"ANSWERS", "/answers"},
+                                              {"PROTECTION", "/protection"},
+                                              {"PARTNER", "/partner"},
+                                              {"FIRST NODE", "/first_node_id"},
+                                              {"LAST NODE", "/last_node_id"},
+                                              {"URLS", "/public_urls"}});
   if (listing->at("is_directory_reachable") == false)
     text += "The directory is unreachable, so this is a node's copy.\n";
   return options.PrintResult(*listing, text);

@@ -29,13 +29,32 @@ Result<int> ForgetNode(const ApiOptions& options) {
   return options.PrintResult(*result, fmt::format("Node {} is no longer listed.\n", options.node_id));
 }
 
+std::string DescribeControlHosts(const json::value& health) {
+  const auto get_reachability = [&](std::string_view key) {
+    return health.at(key) == true ? "reachable" : "unreachable";
+  };
+  return fmt::format("monitors {}, etcd {} (from node {})", get_reachability("are_monitors_reachable"),
+                     get_reachability("is_metadata_store_reachable"),
+                     FormatCell(health.at("answering_node")));
+}
+
+// `cell` is from GET /v1/cells, and `answers` are the "cells" of GET /v1/cluster.
+std::string DescribeCell(const json::value& cell, const json::array& answers) {
+  const auto health = std::ranges::find(answers, cell.at("name"),
+                                        [](const json::value& answer) { return answer.at("name"); });
+  if (health == answers.end())
+    return fmt::format("no answer, protection {}", FormatCell(cell.at("protection")));
+  std::string text = fmt::format("{}, {}", FormatCell(cell.at("state")), DescribeControlHosts(*health));
+  if (health->at("is_metadata_store_reachable") == true && !health->at("metadata_write_error").is_null())
+    text += ", etcd writes fail: " + FormatCell(health->at("metadata_write_error"));
+  if (health->at("is_recording_catalog_complete") == false) text += ", recording catalog incomplete";
+  return text;
+}
+
 Result<int> PrintClusterStatus(const ApiOptions& options) {
   const Result<json::value> status = options.client.SendApiRequest("GET", "/v1/cluster");
   if (!status) return status.GetError();
   const auto get = [&](std::string_view pointer) { return FormatCell(status->at_pointer(pointer)); };
-  const auto get_reachability = [&](std::string_view key) {
-    return status->at(key) == true ? "reachable" : "unreachable";
-  };
   std::vector<std::string> zones;
   for (const auto& [zone, count] : status->at("node_counts_by_zone").as_object())
     zones.push_back(fmt::format("{} ({})", FormatCell(zone), FormatCell(count)));
@@ -45,11 +64,22 @@ Result<int> PrintClusterStatus(const ApiOptions& options) {
   TextTable table({"Nodes", fmt::to_string(fmt::join(states, ", "))});
   if (!status->at("failed_nodes").as_array().empty()) table.AddRow({"Failed nodes", get("/failed_nodes")});
   table.AddRow({"Zones", fmt::to_string(fmt::join(zones, ", "))});
-  table.AddRow({"Control hosts",
-                fmt::format("monitors {}, etcd {} (from node {})", get_reachability("are_monitors_reachable"),
-                            get_reachability("is_metadata_store_reachable"), get("/answering_node"))});
-  if (!status->at("metadata_write_error").is_null())
-    table.AddRow({"etcd writes", "fail: " + get("/metadata_write_error")});
+  if (status->as_object().contains("cells")) {
+    const Result<json::value> listing = options.client.SendApiRequest("GET", "/v1/cells");
+    if (!listing) return listing.GetError();
+    table.AddRow({"Directory", listing->at("is_directory_reachable") == true
+                                   ? "reachable"
+                                   : "unreachable: only calls with a regional ID can start"});
+    for (const json::value& cell : listing->at("cells").as_array()) {
+      if (cell.at("state") != "retired")
+        table.AddRow(
+            {"Cell " + FormatCell(cell.at("name")), DescribeCell(cell, status->at("cells").as_array())});
+    }
+  } else {
+    table.AddRow({"Control hosts", DescribeControlHosts(*status)});
+    if (!status->at("metadata_write_error").is_null())
+      table.AddRow({"etcd writes", "fail: " + get("/metadata_write_error")});
+  }
   table.AddRow({"Encoder slots", fmt::format("{} of {} used, {} encodes refused", get("/load/slots_used"),
                                              get("/slots_total"), get("/load/refused_rendition_count"))});
   table.AddRow({"Calls", fmt::format("{} with {} participants", get("/load/call_count"),

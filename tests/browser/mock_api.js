@@ -82,6 +82,9 @@ export class MockApi {
   isMetadataStoreReachable = true;
   /** Of every recording. */
   speechGaps = [];
+  /** Further fields of GET /v1/cluster, and the response to GET /v1/cells. */
+  clusterFields = {};
+  cellList = null;
   #damagedIds = [];
   /** While true, API requests get no response. */
   isPaused = false;
@@ -127,6 +130,8 @@ export class MockApi {
     this.requestUrls.push(request.url);
     if (this.isPaused) return;
     if (request.headers.authorization !== `Bearer ${this.apiKey}`) return response.writeHead(401).end("{}");
+    if (request.method === "DELETE")
+      return response.writeHead(503).end('{"error": {"message": "no response within timeout_ms=209.363"}}');
     const body = this.#createBody(pathname, searchParams);
     const completeness = {
       is_complete: this.unreachableIds.length === 0 && this.isMetadataStoreReachable,
@@ -168,6 +173,7 @@ export class MockApi {
       return { [key]: page, next_start_after: cursor };
     };
     const [, , collection, id] = path.split("/");
+    if (collection === "cells") return this.cellList;
     if (collection === "nodes") return createPage("nodes", this.#listNodes(), "node_id");
     if (collection === "cluster") {
       const load = {
@@ -193,6 +199,7 @@ export class MockApi {
         load,
         degraded_recordings: this.#damagedIds,
         are_monitors_reachable: true,
+        ...this.clusterFields,
       };
     }
     if (collection === "recordings") {

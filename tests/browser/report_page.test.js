@@ -47,6 +47,7 @@ test("--html writes one file that plots the report's figures, the events and the
   for (const text of [expected.unmet_expectations[0], ...expected.quality_gate_failures])
     assert.ok(alerts.includes(text), text);
   assert.match(await report.getText("#events"), /1 limit_link 6 8 1 client\(s\) 2 kill_node 10 15 node \d/);
+  assert.ok(await report.page.$eval("#promises .table", (table) => table.scrollHeight <= table.clientHeight));
   const latencies = (await report.getText("#latencies")).replaceAll(",", "");
   assert.ok(Math.abs(latencies.match(/resume_ms \S+ (\S+)/)[1] - expected.resume_ms.p99) < 0.01);
 

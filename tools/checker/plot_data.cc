@@ -6,6 +6,7 @@
 #include <boost/json/value.hpp>
 
 #include "tools/checker/report_metrics.h"
+#include "tools/workload/deployment_layout.h"
 
 namespace ronde::tools {
 namespace {
@@ -19,8 +20,22 @@ struct PlottedEvent {
   std::string target;
 };
 
-std::string DescribeTarget(const NodeEventRecord& event) {
+std::string DescribeTarget(const NodeEventRecord& event, const WorkloadEvent& definition,
+                           const DeploymentLayout& layout) {
+  if (definition.action == EventAction::kKillDirectory) return "directory";
+  if (AffectsRegionLinks(definition.action)) {
+    const std::string& region = layout.GetRegionName(definition.region_index.value_or(0));
+    return definition.action == EventAction::kPartitionRegion
+               ? "region " + region
+               : fmt::format("regions {} and {}", region, layout.GetRegionName(definition.peer_region_index));
+  }
   std::vector<std::string> names;
+  if (definition.action == EventAction::kKillCell) {
+    for (int index = 0; index < layout.CountCells(); ++index) {
+      if (layout.IsCellInScope(definition, index)) names.push_back("cell " + layout.GetCell(index).name);
+    }
+    return fmt::to_string(fmt::join(names, ", "));
+  }
   names.reserve(event.node_ids.size() + event.control_host_indexes.size());
   for (const NodeId node_id : event.node_ids) names.push_back(fmt::format("node {}", ToInteger(node_id)));
   for (const uint32_t index : event.control_host_indexes)
@@ -31,9 +46,11 @@ std::string DescribeTarget(const NodeEventRecord& event) {
 json::array ListEvents(const RunHistory& history) {
   std::vector<PlottedEvent> events;
   events.reserve(history.plan.events.size());
+  const DeploymentLayout layout(history.plan.workload.cluster);
   for (const NodeEventRecord& event : history.node_events) {
-    events.push_back({history.plan.events.at(event.event_index).definition.action, event.apply_time,
-                      event.undo_time, DescribeTarget(event)});
+    const WorkloadEvent& definition = history.plan.events.at(event.event_index).definition;
+    events.push_back(
+        {definition.action, event.apply_time, event.undo_time, DescribeTarget(event, definition, layout)});
   }
   for (const PlannedEvent& event : history.plan.events) {
     if (event.client_indexes.empty()) continue;

@@ -1,6 +1,9 @@
+#include "tools/checker/plot_data.h"
+
 #include <gmock/gmock.h>
 
 #include "tools/checker/example_history_test_support.h"
+#include "tools/workload/deployment_layout.h"
 
 namespace ronde::tools {
 namespace {
@@ -28,6 +31,22 @@ TEST(PlotDataTest, ListsTheFaultAndTheTimeOfItsViolations) {
   ASSERT_FALSE(violations.empty());
   for (const boost::json::value& violation : violations) {
     EXPECT_THAT(violation.at("time_s").as_double(), testing::DoubleNear(12, 2.5));
+  }
+}
+
+TEST(PlotDataTest, NamesTheRegionOrCellOfAFault) {
+  RunHistory history = CreateExampleHistory(4s);
+  history.plan.workload.cluster = CreateRegionalCluster({{"eu", 2, 10}, {"us", 1, 5}}, 80ms);
+  WorkloadEvent& event = history.plan.events.at(0).definition;
+  event.region_index = 0;
+  event.cell_index = 1;
+  event.peer_region_index = 1;
+  for (const auto& [action, expected_target] : {std::pair(EventAction::kKillCell, "cell eu-1"),
+                                                {EventAction::kPartitionRegion, "region eu"},
+                                                {EventAction::kImpairRegionLink, "regions eu and us"},
+                                                {EventAction::kKillDirectory, "directory"}}) {
+    event.action = action;
+    EXPECT_EQ(CreatePlotData(history, {}).at("events").at(0).at("target"), expected_target);
   }
 }
 

@@ -3,6 +3,9 @@ export type Content = Node | string;
 export type Attributes = Record<string, string | number>;
 export type Severity = "ok" | "warning" | "error" | "neutral";
 
+/** A longer text in a table may wrap, since two IDs can differ only at their ends. */
+const MAX_UNWRAPPED_LENGTH = 32;
+
 export function fillElement<T extends Element>(element: T, attributes: Attributes, children: Content[]): T {
   for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, `${value}`);
   element.append(...children);
@@ -37,8 +40,13 @@ export function createFigure(title: string, value: string, detail: string, sever
 
 export function createTable(headings: string[], rows: Content[][], emptyText: string): HTMLElement {
   if (rows.length === 0) return createNote(emptyText);
+  const createCell = (tagName: string, content: Content) => {
+    const cell = createElement(tagName, {}, content);
+    cell.classList.toggle("long", cell.textContent.length > MAX_UNWRAPPED_LENGTH);
+    return cell;
+  };
   const createRow = (tagName: string, cells: Content[]) =>
-    createElement("tr", {}, ...cells.map((cell) => createElement(tagName, {}, cell)));
+    createElement("tr", {}, ...cells.map((cell) => createCell(tagName, cell)));
   const table = createElement(
     "table",
     {},
@@ -54,19 +62,29 @@ export function formatNumber(value: number | null): string {
   return value === null ? "–" : NUMBER_FORMAT.format(value);
 }
 
+function hasSameId(first: Node, second: Node): boolean {
+  const getId = (node: Node) => (node instanceof HTMLElement ? node.dataset.id : undefined);
+  return getId(first) !== undefined && getId(first) === getId(second);
+}
+
 function updateChildren(parent: Node, children: Node[]): void {
   while (parent.childNodes.length > children.length) parent.lastChild!.remove();
   children.forEach((child, index) => {
     const current = parent.childNodes[index];
     if (!current) parent.appendChild(child);
     else if (current.isEqualNode(child)) return;
-    else if (current.cloneNode().isEqualNode(child.cloneNode()))
+    else if (hasSameId(current, child)) {
+      for (const { name, value } of (child as Element).attributes)
+        (current as Element).setAttribute(name, value);
+      updateChildren(current, [...child.childNodes]);
+    } else if (current.cloneNode().isEqualNode(child.cloneNode()))
       updateChildren(current, [...child.childNodes]);
     else current.replaceWith(child);
   });
 }
 
-/** Replaces only the descendants that differ, so that focus, selection and scroll positions survive. */
+/** Replaces only the descendants that differ, so that focus, selection and scroll positions survive.
+ * An element with the same `data-id` stays, and gets the new attributes. */
 export function showContent(id: string, ...children: Content[]): void {
   updateChildren(document.getElementById(id)!, [...createElement("div", {}, ...children).childNodes]);
 }

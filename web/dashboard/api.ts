@@ -1,5 +1,7 @@
 // The fields of docs/integrate/openapi.json that the dashboard shows.
 
+import { simplifyErrorMessage } from "./format";
+
 export interface Page {
   /** Only in a deployment of cells. */
   unreachable_cells?: string[];
@@ -22,18 +24,36 @@ export interface Load {
   unsaved_recording_count: number;
 }
 
-export interface Cluster {
+export interface ControlPlaneHealth {
+  metadata_write_error: string | null;
+  are_monitors_reachable: boolean;
+  is_metadata_store_reachable: boolean;
+  is_recording_catalog_complete: boolean;
+}
+
+export interface Cell {
+  name: string;
+  state: string;
+  protection: string;
+  partner: string | null;
+}
+
+export interface CellList {
+  cells: Cell[];
+  is_directory_reachable: boolean | null;
+}
+
+export interface Cluster extends ControlPlaneHealth {
+  /** Only in a deployment of cells: those that have answered. */
+  cells?: (ControlPlaneHealth & { name: string })[];
   answering_node: number;
   node_count: number;
   node_counts_by_state: Record<string, number>;
   failed_nodes: number[];
-  metadata_write_error: string | null;
   slots_total: number;
   load: Load;
   /** The first IDs of those that `load.degraded_recording_count` counts. */
   degraded_recordings: string[];
-  are_monitors_reachable: boolean;
-  is_metadata_store_reachable: boolean;
   unreachable_nodes: number[];
   unreachable_cells?: string[];
 }
@@ -101,6 +121,8 @@ export interface Connection {
 export interface Subscriber extends Connection {
   name: string;
   state: string;
+  is_waiting: boolean;
+  can_subscribe: boolean;
   downlink_estimate_kbps: number | null;
   slots: Slot[];
 }
@@ -155,7 +177,12 @@ export class ApiError extends Error {
     message: string,
     readonly status: number | null,
   ) {
-    super(message);
+    super(simplifyErrorMessage(message));
+  }
+
+  /** Whether the API has denied having what the request names. */
+  get isAbsence(): boolean {
+    return this.status === 400 || this.status === 404 || this.status === 409;
   }
 }
 

@@ -18,7 +18,7 @@ import {
   type SourceReference,
   type Subscriber,
 } from "./api";
-import { formatDateTime, formatNodeIds } from "./format";
+import { formatCount, formatDateTime, formatNodeIds } from "./format";
 import { Pager } from "./pager";
 import { startPanel } from "./poller";
 
@@ -58,6 +58,12 @@ function formatStream({ source, stream }: Slot): string {
   return `${name} from node ${stream.origin_node}, ${stream.height}p ${formatNumber(stream.measured_frame_rate)} fps ${formatNumber(stream.measured_rate_kbps)} kbps`;
 }
 
+function explainAbsentVideo(subscriber: Subscriber): string {
+  if (subscriber.is_waiting) return "in the waiting room";
+  if (subscriber.can_subscribe === false) return "may not subscribe";
+  return subscriber.state === "connected" ? "requests no video" : "not connected";
+}
+
 function createSubscriberRows(subscriber: Subscriber): Content[][] {
   const { identity, name, state, downlink_estimate_kbps: estimate } = subscriber;
   const cells = [
@@ -65,7 +71,7 @@ function createSubscriberRows(subscriber: Subscriber): Content[][] {
     `${subscriber.node_id}`,
     state === "connected" ? `${formatNumber(estimate)} kbps` : createBadge(state, "warning"),
   ];
-  if (subscriber.slots.length === 0) return [[...cells, "–", "", "", "", ""]];
+  if (subscriber.slots.length === 0) return [[...cells, "–", "–", "–", explainAbsentVideo(subscriber), "–"]];
   return subscriber.slots.map((slot, index) => [
     ...(index === 0 ? cells : ["", "", ""]),
     formatSource(slot),
@@ -154,7 +160,7 @@ function showExplanation({
   showContent(
     "call",
     createNote(
-      `${formatNumber(call.participant_count)} participants on ${call.edge_count} nodes, controller on node ${call.controller_node}`,
+      `${formatCount(call.participant_count, "participant")} on ${formatCount(call.edge_count, "node")}, controller on node ${call.controller_node}`,
     ),
     createTable(
       ["Subscriber", "Node", "Downlink", "Source", "Request", "Mode", "Reason", "Stream, as sent"],

@@ -1,8 +1,9 @@
 import { createAlert, createElement, createFigure, formatNumber, showContent } from "../common/elements";
 import { getElement } from "../page/dom";
-import { type ApiClient, ApiError, type Cluster } from "./api";
+import { type ApiClient, ApiError, type CellList, type Cluster } from "./api";
+import { createCellAlerts } from "./cell_alerts";
 import { findDamagedRecordings } from "./damaged_recordings";
-import { formatNodeCount, formatNodeIds, formatTime, formatZone } from "./format";
+import { formatCount, formatNodeCount, formatNodeIds, formatTime, formatZone } from "./format";
 import { NodePanel, RETIRED_STATES } from "./node_panel";
 import { Poller } from "./poller";
 
@@ -23,13 +24,13 @@ function createFigures(cluster: Cluster): HTMLElement[] {
     createFigure(
       "Encoder slots",
       formatNumber(load.slots_used),
-      `of ${formatNumber(cluster.slots_total)}; ${formatNumber(load.refused_rendition_count)} encodes refused`,
+      `of ${formatNumber(cluster.slots_total)}; ${formatCount(load.refused_rendition_count, "encode")} refused`,
       load.refused_rendition_count > 0 ? "warning" : "neutral",
     ),
     createFigure(
       "Calls",
       formatNumber(load.call_count),
-      `${formatNumber(load.participant_count)} participants`,
+      formatCount(load.participant_count, "participant"),
       "neutral",
     ),
     createFigure(
@@ -50,13 +51,10 @@ function createFigures(cluster: Cluster): HTMLElement[] {
 function createClusterAlerts(cluster: Cluster, damagedIds: string[]): HTMLElement[] {
   const {
     unreachable_nodes: unreachableIds,
-    unreachable_cells: unreachableCells = [],
     failed_nodes: failedIds,
     node_counts_by_state: counts,
   } = cluster;
   const texts = [
-    unreachableCells.length > 0 &&
-      `No answer from cell ${unreachableCells.join(", ")}. Its nodes, calls and recordings are not shown.`,
     unreachableIds.length > 0 &&
       `No answer from ${formatNodeIds(unreachableIds)}. The figures are incomplete.`,
     failedIds.length > 0 && `Failed: ${formatNodeIds(failedIds)}.`,
@@ -66,11 +64,6 @@ function createClusterAlerts(cluster: Cluster, damagedIds: string[]): HTMLElemen
       `Recordings that are not being saved: ${cluster.load.unsaved_recording_count}.`,
     damagedIds.length > 0 &&
       `Damaged recordings, with a segment that has no intact copy: ${damagedIds.join(", ")}.`,
-    !cluster.are_monitors_reachable && "The monitors do not answer.",
-    !cluster.is_metadata_store_reachable && "etcd does not answer.",
-    cluster.is_metadata_store_reachable &&
-      cluster.metadata_write_error !== null &&
-      `etcd refuses writes: ${cluster.metadata_write_error}`,
   ];
   return texts.filter((text) => text !== false).map((text) => createAlert("error", text));
 }
@@ -81,6 +74,7 @@ export class ClusterPanel {
   #updateTimeUs = Date.now() * 1000;
   #error: Error | undefined;
   #damagedIds: string[] = [];
+  #cellList: CellList | null = null;
 
   constructor(
     api: ApiClient,
@@ -99,6 +93,16 @@ export class ClusterPanel {
       onError: () => {},
     });
     void damagePoller.runLoop();
+    const showCells = (cellList: CellList | null) => {
+      this.#cellList = cellList;
+      this.#showCluster();
+    };
+    void new Poller({
+      intervalMs: 2000,
+      load: async () => (this.cluster.unreachable_cells ? api.fetchJson<CellList>("/v1/cells") : null),
+      onResult: showCells,
+      onError: () => showCells(null),
+    }).runLoop();
     void new Poller({
       intervalMs: 2000,
       load: () => api.fetchJson<Cluster>("/v1/cluster"),
@@ -135,7 +139,12 @@ export class ClusterPanel {
     showContent("status", `From node ${nodeId}, updated ${updateTime}`);
     showContent("figures", ...createFigures(this.cluster));
     getElement("figures").classList.toggle("stale", this.#error !== undefined);
-    if (!this.#error) return showContent("alerts", ...createClusterAlerts(this.cluster, this.#damagedIds));
+    if (!this.#error)
+      return showContent(
+        "alerts",
+        ...createCellAlerts(this.cluster, this.#cellList),
+        ...createClusterAlerts(this.cluster, this.#damagedIds),
+      );
     const text = `Lost node ${nodeId}, which serves this page (${this.#error.message}). The data is from ${updateTime}.`;
     showContent("alerts", createAlert("error", text, ...this.#createFallbackLinks()));
   }

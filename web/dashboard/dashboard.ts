@@ -4,6 +4,7 @@ import { ApiClient, ApiError, type Cluster } from "./api";
 import { startCallPanel } from "./call_panel";
 import { ClusterPanel } from "./cluster_panel";
 import { startCallListing, startRecordingListing } from "./listings";
+import { bindLookupForm } from "./lookup";
 import { startRecordingPanel } from "./recording_panel";
 
 /** Discards the key and all data, which exist only in the page's memory. */
@@ -33,10 +34,7 @@ function startDashboard(api: ApiClient, cluster: Cluster): void {
   };
   addEventListener("hashchange", selectCall);
   selectCall();
-  getElement("lookup-form").onsubmit = (event) => {
-    event.preventDefault();
-    location.hash = `${new URLSearchParams({ call: getElement<HTMLInputElement>("lookup").value.trim() })}`;
-  };
+  bindLookupForm(api);
 }
 
 async function signIn(form: HTMLElement): Promise<void> {

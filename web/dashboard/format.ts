@@ -9,6 +9,18 @@ export function formatNodeIds(nodeIds: number[]): string {
   return `${nodeIds.length === 1 ? "node" : "nodes"} ${listed}${omittedCount > 0 ? ` and ${omittedCount} more` : ""}`;
 }
 
+/** Returns "1 node" or "2,000 nodes". */
+export function formatCount(count: number, noun: string): string {
+  return `${formatNumber(count)} ${noun}${count === 1 ? "" : "s"}`;
+}
+
+/** Omits the values of a node's timeouts. */
+export function simplifyErrorMessage(message: string): string {
+  return message
+    .replace(/(within|after) \w*timeout_ms=[\d.]+/g, "in time")
+    .replace(/ \w*timeout_ms=[\d.]+/g, "");
+}
+
 /** Returns "2027-01-08 06:31:26.038", in UTC like the logs. */
 export function formatDateTime(timeUs: number): string {
   return new Date(timeUs / 1000).toISOString().replace("T", " ").slice(0, -1);

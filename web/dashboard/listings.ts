@@ -34,7 +34,7 @@ export function startCallListing(api: ApiClient): void {
         call.refused_rendition_count > 0
           ? createBadge(`${call.refused_rendition_count} refused`, "warning")
           : `${call.rendition_count}`,
-        call.recording_id === null ? "–" : "yes",
+        call.recording_id !== null ? "yes" : call.state === "active" ? "no" : "no meeting",
       ]);
       showContent(
         "calls",

@@ -1,7 +1,7 @@
 import { createAlert, createElement, formatNumber, type Severity, showContent } from "../common/elements";
 import { getElement } from "../page/dom";
 import type { ApiClient, ClusterNode, Page } from "./api";
-import { formatNodeCount, formatZone } from "./format";
+import { formatCount, formatNodeCount, formatZone } from "./format";
 import { startPanel } from "./poller";
 
 /** Above this count, the cells are too small for the node IDs. */
@@ -19,7 +19,7 @@ interface NodePage extends Page {
 function getSeverity({ state, load }: ClusterNode): Severity {
   if (state === "ready") return "ok";
   if (RETIRED_STATES.includes(state)) return "neutral";
-  return load ? "warning" : "error";
+  return load || state === "unknown" ? "warning" : "error";
 }
 
 function describeNode(node: ClusterNode): string {
@@ -27,8 +27,8 @@ function describeNode(node: ClusterNode): string {
   const summary = `Node ${node_id} in ${formatZone(node)}: ${state.replace("_", " ")}`;
   if (!load) return summary;
   return (
-    `${summary}, ${load.slots_used} of ${slots_total} slots, ${load.participant_count} participants, ` +
-    `${load.call_count} calls controlled, ${load.recording_writer_count} recordings written`
+    `${summary}, ${load.slots_used} of ${slots_total} slots, ${formatCount(load.participant_count, "participant")}, ` +
+    `${formatCount(load.call_count, "call")} controlled, ${formatCount(load.recording_writer_count, "recording")} written`
   );
 }
 
@@ -80,21 +80,31 @@ export class NodePanel {
         if (!isComplete)
           showContent(
             "nodes-error",
-            createAlert("warning", "Failed, drained and stopped nodes may be missing: etcd did not answer."),
+            createAlert(
+              "warning",
+              "Failed, drained and stopped nodes may be missing or unknown: etcd did not answer.",
+            ),
           );
       },
     });
-    getElement("forget-node").onclick = () =>
-      api.fetchJson(`/v1/nodes/${this.#selectedId}`, {}, "DELETE").then(
+    getElement("forget-node").onclick = () => {
+      const nodeId = this.#selectedId;
+      showContent("forget-error");
+      api.fetchJson(`/v1/nodes/${nodeId}`, {}, "DELETE").then(
         () => poller.requestReload(),
-        (error: Error) => showContent("nodes-error", createAlert("error", error.message)),
+        (error: Error) =>
+          showContent("forget-error", createAlert("error", `Cannot forget node ${nodeId}: ${error.message}`)),
       );
+    };
     for (const type of ["click", "mouseover", "focusin", "mouseleave", "focusout"]) {
       getElement("nodes").addEventListener(type, ({ target }) => {
         const id = (target as HTMLElement).dataset.id;
         if (type === "mouseleave" || type === "focusout") this.#inspectedId = this.#selectedId;
         else if (id !== undefined) this.#inspectedId = Number(id);
-        if (id !== undefined && type === "click") this.#selectedId = Number(id);
+        if (id !== undefined && type === "click") {
+          this.#selectedId = Number(id);
+          showContent("forget-error");
+        }
         this.#showDetail();
       });
     }

@@ -62,8 +62,7 @@ export function startPanel<T>(id: string, options: Omit<PollerOptions<T>, "onErr
       options.onResult(result);
     },
     onError(error) {
-      const status = error instanceof ApiError ? error.status : null;
-      const isAbsent = status === 400 || status === 404 || status === 409;
+      const isAbsent = error instanceof ApiError && error.isAbsence;
       if (isAbsent) showContent(id);
       getElement(id).classList.add("stale");
       showContent(

@@ -1,6 +1,6 @@
 import { createBadge, createElement, createTable, formatNumber, showContent } from "../common/elements";
 import type { ApiClient, RecordingPage, RecordingTimeline } from "./api";
-import { formatDateTime } from "./format";
+import { formatCount, formatDateTime } from "./format";
 import { startPanel } from "./poller";
 import { createHealthBadge, createListingAlerts, createRecordingTable } from "./recording_table";
 
@@ -33,7 +33,7 @@ function createTimeline(recording: RecordingTimeline): HTMLElement[] {
     createElement(
       "h3",
       {},
-      `Recording ${id}: ${formatSeconds(segments)} saved in ${formatNumber(segments.length)} segments, ${formatSeconds(gaps)} of video missing${speechText} `,
+      `Recording ${id}: ${formatSeconds(segments)} saved in ${formatCount(segments.length, "segment")}, ${formatSeconds(gaps)} of video missing${speechText} `,
       createHealthBadge(recording),
     ),
     createTable(

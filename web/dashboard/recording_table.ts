@@ -14,6 +14,12 @@ export function createHealthBadge({ health, not_saving_reason: reason }: Recordi
   return createBadge(reason ? `${health}: ${reason}` : health, HEALTH_SEVERITIES[health] ?? "warning");
 }
 
+function formatState({ state, stop_reason: stopReason, health, writer_node, replicas }: Recording): string {
+  if (state === "recording" && health === "ok" && writer_node === null && replicas.length === 0)
+    return "waiting for a meeting";
+  return stopReason ? `${state}: ${stopReason}` : state;
+}
+
 export function createListingAlerts(pages: RecordingPage[]): HTMLElement[] {
   if (pages.every((page) => page.is_complete)) return [];
   const cell = pages.flatMap((page) => page.unreachable_cells ?? []).at(0);
@@ -30,7 +36,7 @@ export function createRecordingTable(recordings: Recording[], emptyText: string)
       recording.recording_id,
     ),
     createHealthBadge(recording),
-    recording.stop_reason ? `${recording.state}: ${recording.stop_reason}` : recording.state,
+    formatState(recording),
     formatDateTime(recording.started_at_us).slice(0, 16),
     `${recording.writer_node ?? "–"}`,
     recording.replicas.join(", ") || "–",

@@ -15,6 +15,7 @@ namespace json = boost::json;
 // Bounds the writes that status requests cause, per node that answers them.
 constexpr TimeDelta kWriteCheckInterval = 5s;
 constexpr std::string_view kFailedState = "failed";
+constexpr std::string_view kUnknownState = "unknown";
 
 json::object SumCounts(std::span<const NodeStatus> statuses) {
   constexpr std::array<std::pair<std::string_view, uint32_t NodeStatus::*>, 9> kCounts = {
@@ -48,7 +49,7 @@ json::array ListRecordingIds(const ClusterSnapshot& snapshot, std::vector<std::s
 
 std::string_view GetDepartedState(const KnownNode& node, uint32_t cluster_generation) {
   // The backup of a restore does not tell what became of the node afterwards.
-  if (GetGeneration(node.record.identity.incarnation) < cluster_generation) return "unknown";
+  if (GetGeneration(node.record.identity.incarnation) < cluster_generation) return kUnknownState;
   if (node.exit == NodeExit::kNone) return kFailedState;
   if (node.exit == NodeExit::kDecommissioned) return "decommissioned";
   return node.exit == NodeExit::kDrained ? "drained" : "stopped";
@@ -90,8 +91,10 @@ Task<Result<MetadataResponse>> ClusterRoutes::ExecuteTransaction(MetadataTransac
 
 Task<bool> ClusterRoutes::ReadKnownNodes() {
   const MetadataTransaction read{.reads = {{std::string(kKnownNodePrefix), true}}};
+  const ViewVersion version = context_.membership.GetViewVersion();
   const Result<MetadataResponse> response = co_await ExecuteTransaction(read);
   if (!response) co_return false;
+  known_nodes_version_ = version;
   known_nodes_.clear();
   for (const MetadataEntry& entry : response->reads.at(0)) {
     if (Result<KnownNode> node = DecodeKnownNode(entry)) known_nodes_.push_back(*std::move(node));
@@ -108,15 +111,17 @@ Task<bool> ClusterRoutes::CheckWrites() {
   co_return response.IsOk();
 }
 
-std::vector<ClusterRoutes::ListedNode> ClusterRoutes::MergeNodes() const {
+std::vector<ClusterRoutes::ListedNode> ClusterRoutes::MergeNodes(bool is_store_reachable) const {
   const Membership& membership = context_.membership;
+  // Since an earlier read, any node may have returned and left in another way.
+  const bool are_exits_known = is_store_reachable || known_nodes_version_ == membership.GetViewVersion();
+  const uint32_t generation = GetGeneration(membership.GetSelf().identity.incarnation);
   std::vector<ListedNode> nodes;
   for (const NodeRecord& node : membership.GetLiveNodes()) nodes.push_back({node});
   for (const KnownNode& node : known_nodes_) {
     const NodeIdentity& identity = node.record.identity;
     if (membership.FindNode(identity.id) == nullptr && membership.IsRevoked(identity))
-      nodes.push_back(
-          {node.record, GetDepartedState(node, GetGeneration(membership.GetSelf().identity.incarnation))});
+      nodes.push_back({node.record, are_exits_known ? GetDepartedState(node, generation) : kUnknownState});
   }
   std::ranges::sort(nodes, {}, [](const ListedNode& node) { return node.record.identity.id; });
   return nodes;
@@ -140,7 +145,7 @@ ClusterRoutes::Response ClusterRoutes::ListNodes(ApiRequest request) {
                                            : ParseInteger<uint32_t>("start_after", query->start_after);
   if (!start_after) co_return start_after.GetError();
   const bool is_store_reachable = co_await ReadKnownNodes();
-  std::vector<ListedNode> nodes = MergeNodes();
+  std::vector<ListedNode> nodes = MergeNodes(is_store_reachable);
   if (!query->start_after.empty())
     std::erase_if(nodes,
                   [&](const ListedNode& node) { return node.record.identity.id <= NodeId{*start_after}; });
@@ -190,7 +195,7 @@ ClusterRoutes::Response ClusterRoutes::DescribeCluster(ApiRequest request) {
   if (const Status status = request.CheckNoArguments(); !status) co_return status.GetError();
   const Task<bool> write_check = CheckWrites();
   const bool is_store_reachable = co_await ReadKnownNodes();
-  const std::vector<ListedNode> nodes = MergeNodes();
+  const std::vector<ListedNode> nodes = MergeNodes(is_store_reachable);
   const ClusterSnapshot snapshot = co_await QueryNodes(nodes);
   co_await write_check;
 

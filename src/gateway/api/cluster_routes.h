@@ -28,8 +28,8 @@ class ClusterRoutes {
   Task<bool> ReadKnownNodes();
   // Updates `write_error_`. A full store still answers reads.
   Task<bool> CheckWrites();
-  // Sorted by node ID.
-  std::vector<ListedNode> MergeNodes() const;
+  // Sorted by node ID. `is_store_reachable` is the result of `ReadKnownNodes`.
+  std::vector<ListedNode> MergeNodes(bool is_store_reachable) const;
   Task<ClusterSnapshot> QueryNodes(std::vector<ListedNode> nodes);
 
   Response ListNodes(ApiRequest request);
@@ -41,6 +41,7 @@ class ClusterRoutes {
   MetadataStore& metadata_store_;
   // As last read, so that an outage of the store does not hide the failed nodes.
   std::vector<KnownNode> known_nodes_;
+  ViewVersion known_nodes_version_{};  // Of the membership before that read.
   std::optional<Error> write_error_;
   Timestamp next_write_check_time_;
   TaskSet tasks_;

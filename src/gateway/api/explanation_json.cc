@@ -78,6 +78,9 @@ json::object ToExplanationJson(const CallDescription& description,
     const std::string_view absent_state =
         unreachable_nodes.contains(participant.edge_node.id) ? "unreachable" : "reconnecting";
     fields["state"] = is_connected ? "connected" : absent_state;
+    const ParticipantAccess access = description.settings.GetAccess(participant);
+    fields["is_waiting"] = access.is_waiting;
+    fields["can_subscribe"] = access.permissions.Contains(Permission::kSubscribe);
     fields["downlink_estimate_kbps"] =
         is_connected ? json::value(entry->second.downlink_estimate_kbps) : json::value();
     fields["recent_quality"] = is_connected ? ToQualityJson(entry->second.recent_quality) : json::value();

@@ -319,7 +319,10 @@ CellRouter::Response CellRouter::RunInAllCells(HttpRequest original, const Listi
     Result<json::object> page = ParseJsonObject(response->body, "the response of cell=" + cell.name);
     if (!page) co_return Error{ErrorCode::kInternal, page.GetError().message};
     pages.push_back(*std::move(page));
-    if (format == nullptr) continue;
+    if (format == nullptr) {
+      AddCellHealth(pages.back(), cell.name);
+      continue;
+    }
     for (json::value& item : pages.back().at(format->items_field).as_array())
       AddCellFields(item.as_object(), cell);
   }

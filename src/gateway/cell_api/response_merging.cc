@@ -45,6 +45,15 @@ void MergeFields(json::object& total, const json::object& part) {
   }
 }
 
+void AddCellHealth(json::object& response, const std::string& cell_name) {
+  if (!response.contains("are_monitors_reachable")) return;
+  json::object health = {{"name", cell_name}};
+  for (const char* field : {"answering_node", "are_monitors_reachable", "is_metadata_store_reachable",
+                            "metadata_write_error", "is_recording_catalog_complete"})
+    health[field] = response[field];
+  response["cells"].emplace_array().push_back(std::move(health));
+}
+
 json::object MergePages(const ListingFormat& format, std::span<const json::object> pages, size_t limit) {
   json::object result;
   std::map<std::string, const json::value*> items;

@@ -27,4 +27,8 @@ void MergeFields(boost::json::object& total, const boost::json::object& part);
 boost::json::object MergePages(const ListingFormat& format, std::span<const boost::json::object> pages,
                                size_t limit);
 
+// If `response` is one cell's answer to GET /v1/cluster, copies the state of its control hosts to the array
+// "cells", where `MergeFields` keeps it apart from that of the other cells.
+void AddCellHealth(boost::json::object& response, const std::string& cell_name);
+
 }  // namespace ronde

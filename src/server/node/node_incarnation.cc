@@ -212,7 +212,8 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeyRings
     responder(MakeJsonResponse(node));
   });
   http_router_.AddRoute("GET", "/metrics", [this](const ApiRequest&, const HttpResponder& responder) {
-    responder(CollectMetrics(GetNodeStatus(), membership_, edge_, overload_, environment_));
+    responder(CollectMetrics(GetNodeStatus(), membership_, edge_, overload_, environment_,
+                             cell_services_ ? &cell_services_->context : nullptr));
   });
   http_router_.AddRoute(
       "GET", "/readyz",

@@ -1,6 +1,8 @@
 #include "server/node/node_metrics.h"
 
 #include "call/edge/edge_service.h"
+#include "call/home/home_context.h"
+#include "cluster/membership/write_check.h"
 #include "gateway/api/metrics_page.h"
 
 namespace ronde {
@@ -8,7 +10,9 @@ namespace {
 
 // A counter exists from its first event, which Prometheus's `increase` would miss. These start at zero,
 // because packaging/alerts.yml fires on one event.
-constexpr std::array kAlertCounterNames = {"encoding_pictures_skipped",
+constexpr std::array kAlertCounterNames = {"directory_errors",
+                                           "directory_transactions",
+                                           "encoding_pictures_skipped",
                                            "webhook_failed_requests",
                                            "membership_self_revocations",
                                            "recording_corrupt_reads",
@@ -35,11 +39,17 @@ void AddSubscriptions(MetricsPage& page, const EdgeService& edge) {
 
 HttpResponse CollectMetrics(const NodeStatus& status, const MembershipAgent& membership,
                             const EdgeService& edge, const OverloadControl& overload,
-                            const NodeEnvironment& environment) {
+                            const NodeEnvironment& environment, const HomeContext* home) {
   MetricsPage page;
   const NodeRecord& self = membership.GetSelf();
-  page.AddGauge("node_info", 1,
-                {{"node_id", std::to_string(ToInteger(status.node_id))}, {"zone", self.zone}});
+  const std::string node_id = std::to_string(ToInteger(status.node_id));
+  MetricsPage::Labels labels = {{"node_id", node_id}, {"zone", self.zone}};
+  if (home != nullptr) {
+    labels.emplace_back("cell", home->GetSelf().name);
+    // The counters of the directory's transactions then show its failure also while no call starts.
+    home->directory.ExecuteTransaction({.reads = {{std::string(kWriteCheckKey)}}}, [](const auto&) {});
+  }
+  page.AddGauge("node_info", 1, labels);
   page.AddGauge("has_lease", status.has_lease ? 1 : 0);
   page.AddGauge("reaches_monitors", membership.IsControlPlaneReachable() ? 1 : 0);
   page.AddGauge("reaches_etcd", membership.IsMetadataStoreReachable() ? 1 : 0);

@@ -8,11 +8,12 @@ namespace ronde {
 
 class EdgeService;
 class OverloadControl;
+struct HomeContext;
 
 // Returns the response to GET /metrics (docs/operate/monitoring.md). No label holds the ID of a call or
-// participant.
+// participant. `home` is null outside a deployment of cells.
 HttpResponse CollectMetrics(const NodeStatus& status, const MembershipAgent& membership,
                             const EdgeService& edge, const OverloadControl& overload,
-                            const NodeEnvironment& environment);
+                            const NodeEnvironment& environment, const HomeContext* home);
 
 }  // namespace ronde

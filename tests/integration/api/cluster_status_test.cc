@@ -61,6 +61,22 @@ TEST_F(ClusterStatusTest, ListsNodesThatHaveLeftWithTheirCause) {
   EXPECT_TRUE(RequestJson("GET", "/v1/cluster").at("metadata_write_error").is_string());
 }
 
+TEST_F(ClusterStatusTest, ShowsNoOutdatedExitWhileTheStoreIsDown) {
+  cluster_.DrainNode(3);
+  world_.RunFor(4s);
+  ASSERT_THAT(ListStates(), ElementsAre("ready", "ready", "ready", "drained", "ready"));
+  cluster_.DrainNode(2);
+  ASSERT_TRUE(cluster_.RestartNode(3, EventDisk::kKept));
+  world_.RunFor(4s);
+  cluster_.KillNode(3);
+  world_.RunFor(2s);
+  world_.GetMetadataService().SetAvailable(false);
+  EXPECT_THAT(ListStates(), ElementsAre("ready", "ready", "unknown", "unknown", "ready"));
+  world_.GetMetadataService().SetAvailable(true);
+  world_.RunFor(5s);
+  EXPECT_THAT(ListStates(), ElementsAre("ready", "ready", "drained", "failed", "ready"));
+}
+
 TEST_F(ClusterStatusTest, ShowsNodeThatIsCutFromStoreOrWhoseWatchHasStalled) {
   ASSERT_TRUE(cluster_.SetNodeMetadataPartition(1, true));
   ASSERT_TRUE(cluster_.SetNodeWatchStalled(0, true));

@@ -37,7 +37,7 @@ TEST_F(MetricsTest, IdleNodeExportsEveryMetricOfTheAlertRules) {
                                        {});
   ASSERT_FALSE(names.empty());
   const std::string page = Scrape(0);
-  for (const std::string& name : names) EXPECT_THAT(page, testing::HasSubstr("\n" + name + " "));
+  for (const std::string& name : names) EXPECT_THAT(page, testing::ContainsRegex("\n" + name + "[ {]"));
 }
 
 TEST_F(MetricsTest, MeasuresJoinResumeAndForwardingDelay) {
