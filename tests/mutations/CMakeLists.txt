@@ -114,7 +114,7 @@ add_mutation_test(
   gateway/sip/short_pin_store.cc "std::max(entry.revision, confirmation_revision) < min_revision_" "false")
 add_mutation_test(
   restored_recording_stop recording_service_test RestoreTest.StopsRecordingWhoseNodesAreAllDeclaredLost
-  recording/repair/catalog_rebuild.cc "status = co_await StopActiveRecordings();" "status = kOk;")
+  recording/repair/catalog_rebuild.cc "status = co_await StopActiveRecordings(request.takeover_time);" "status = kOk;")
 add_mutation_test(
   order_filter forwarding_test StreamSwitcherTest.SkipsFramesThatConsumerReceivedElsewhere
   pipeline/forwarding/stream_switcher.cc "!last_position_ || position > AddMargin(*last_position_, margin)"

@@ -4,6 +4,6 @@ Found by a model tester. It reported a complete catalog while the restored cell 
 
 **Cause.** Requests were routed only by their path.
 
-**Fix.** The request runs in the cell that has its `nodes`. Nodes of two cells, or of a retired one, are refused by name.
+**Fix.** The request runs in the cell that has its `nodes`. Nodes of two cells, or of a lost or retired one, are refused by name.
 
-**Test.** `CellRestoreTest`.
+**Test.** `CellRestoreRequestTest`.

@@ -25,7 +25,9 @@ Task<Status> PublishUntilTimeout(const HomeContext& context) {
   const Timestamp deadline = context.scheduler.GetNow() + kRequestTimeout;
   while (true) {
     const Status status = co_await PublishRestore(context);
-    if (status || context.scheduler.GetNow() >= deadline) co_return status;
+    // The node's copy of the cell table then has everything that preceded the restore.
+    if (IsRestorePublished(context)) co_return kOk;
+    if (context.scheduler.GetNow() >= deadline) co_return status;
     co_await SleepFor(context.scheduler, kRetryInterval);
   }
 }

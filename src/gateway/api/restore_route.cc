@@ -44,7 +44,7 @@ json::array ConvertNodeIds(const std::set<NodeId>& node_ids) {
   return array;
 }
 
-void SendProgress(const Result<RebuildProgress>& progress, const RestorePublisher& publish,
+void SendProgress(const Result<RebuildProgress>& progress, const Status& publication,
                   const HttpResponder& responder) {
   if (!progress) return responder(MakeErrorResponse(progress.GetError()));
   json::object body = {{"is_complete", progress->IsComplete()},
@@ -55,30 +55,35 @@ void SendProgress(const Result<RebuildProgress>& progress, const RestorePublishe
     delays.push_back({{"node_id", ToInteger(node_id)}, {"cause", cause}});
   if (!delays.empty()) body["delays"] = std::move(delays);
   const HttpResponse response = MakeJsonResponse(body);
-  if (!publish || !progress->IsComplete()) return responder(response);
-  publish([response, responder](const Status& status) {
-    if (status) return responder(response);
-    responder(MakeErrorResponse(
-        {ErrorCode::kUnavailable,
-         "the recording catalog is complete, but the other cells still accept the credentials from before "
-         "the restore: " +
-             status.GetError().message,
-         1s}));
-  });
+  if (publication || !progress->IsComplete()) return responder(response);
+  responder(MakeErrorResponse(
+      {ErrorCode::kUnavailable,
+       "the recording catalog is complete, but the other cells still accept the credentials from before "
+       "the restore: " +
+           publication.GetError().message,
+       1s}));
 }
 
 }  // namespace
 
-void AddRestoreRoute(HttpRouter& router, RecordingService& service, RestorePublisher publish) {
+void AddRestoreRoute(HttpRouter& router, RecordingService& service, RestorePublisher publish,
+                     const CellTable* cell_table) {
   router.AddRoute(
       "POST", "/v1/cluster/restore",
-      [&service, publish = std::move(publish)](const ApiRequest& api_request, HttpResponder responder) {
+      [&service, cell_table, publish = std::move(publish)](const ApiRequest& api_request,
+                                                           HttpResponder responder) {
         Result<RebuildRequest> request = ParseRequest(api_request);
         if (!request) return responder(MakeErrorResponse(request.GetError()));
-        service.CompleteCatalog(*std::move(request), [publish, responder = std::move(responder)](
-                                                         const Result<RebuildProgress>& progress) {
-          SendProgress(progress, publish, responder);
-        });
+        // Until the publication, the node can have the cell table of the backup.
+        auto complete_catalog = [&service, cell_table, request = *std::move(request),
+                                 responder = std::move(responder)](const Status& publication) mutable {
+          if (cell_table != nullptr && cell_table->GetSelf().protection.IsLost())
+            request.takeover_time = cell_table->GetSelf().protection.takeover_time;
+          service.CompleteCatalog(request, [publication, responder](const Result<RebuildProgress>& progress) {
+            SendProgress(progress, publication, responder);
+          });
+        };
+        publish ? publish(complete_catalog) : complete_catalog(kOk);
       });
 }
 

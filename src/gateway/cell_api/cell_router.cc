@@ -216,9 +216,13 @@ CellRouter::Response CellRouter::RestoreCell(HttpRequest original, ApiRequest re
   const Result<const CellRecord*> cell = FindRestoredCell(table, request.ParseJsonBody());
   if (!cell) co_return cell.GetError();
   const CellRecord target = *cell != nullptr ? **cell : table.GetSelf();
-  if (target.state == CellState::kRetired && target.id != table.GetSelf().id) {
-    co_return Error{ErrorCode::kConflict,
-                    fmt::format(R"(the field "nodes" names cell={}, which is retired)", target.name)};
+  const bool is_retired = target.state == CellState::kRetired;
+  // No other cell knows the nodes of a lost one.
+  if (target.id != table.GetSelf().id && (is_retired || target.protection.IsLost())) {
+    co_return Error{
+        ErrorCode::kConflict,
+        fmt::format(R"(the field "nodes" names cell={}, which is {}: send the request to one of its nodes)",
+                    target.name, is_retired ? "retired" : "lost")};
   }
   co_return co_await forwarder_.RunInCell(target.id, original);
 }

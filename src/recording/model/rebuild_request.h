@@ -1,10 +1,12 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 
 #include "base/identifiers.h"
+#include "base/units.h"
 
 namespace ronde {
 
@@ -14,6 +16,8 @@ struct RebuildRequest {
   std::set<NodeId> nodes;
   // The nodes whose disks are not awaited.
   std::set<NodeId> lost_nodes;
+  // When the partner took the calls over, if the restored cell is lost. It is from the cell table.
+  std::optional<WallTime> takeover_time;
 };
 
 // The nodes that have neither reported nor been declared lost.

@@ -241,7 +241,7 @@ Task<Result<RebuildProgress>> CatalogRebuild::CompleteCatalog(RebuildRequest req
     if (*is_final) page_nodes_ = request.nodes;
   }
   if (!progress->IsComplete()) co_return progress;
-  status = co_await StopActiveRecordings();
+  status = co_await StopActiveRecordings(request.takeover_time);
   const std::optional<std::string> empty_value = "";
   if (status) status = co_await WriteKey(*completion_key, empty_value);
   if (status) status = co_await public_catalog_.CheckCompleteness();
@@ -278,11 +278,18 @@ Task<Result<RebuildProgress>> CatalogRebuild::ReadProgress(RebuildRequest& reque
 }
 
 // No recording starts before the completion, so each that is active then predates the restore, and its
-// call reports its stop. The calls do not know the recordings that the merge has inserted and stopped.
-Task<Status> CatalogRebuild::StopActiveRecordings() {
+// call reports its stop. The calls do not know the recordings that the merge has inserted and stopped. In a
+// lost cell, all of them stopped at the takeover, and the partner has reported that.
+Task<Status> CatalogRebuild::StopActiveRecordings(std::optional<WallTime> takeover_time) {
   const WallTime restore_time = context_.membership.GetRestore()->time;
-  const RecordingCatalog::Mutation stop = [restore_time](RecordingRecord& record) -> Result<Change> {
-    return record.SetStopTime(restore_time, StopReason::kCatalogRestored) ? Change::kWrite : Change::kNone;
+  const auto is_stopped_by_restore = [restore_time](const RecordingRecord& record) {
+    return record.stop_time >= restore_time && record.stop_reason == StopReason::kCatalogRestored;
+  };
+  const RecordingCatalog::Mutation stop = [&](RecordingRecord& record) -> Result<Change> {
+    if (takeover_time && is_stopped_by_restore(record)) record.stop_time.reset();
+    const bool has_changed = takeover_time ? record.SetStopTime(*takeover_time, StopReason::kCellLost)
+                                           : record.SetStopTime(restore_time, StopReason::kCatalogRestored);
+    return has_changed ? Change::kWrite : Change::kNone;
   };
   MetadataTransaction transaction;
   transaction.reads = {{std::string(kRecordingPrefix), true, "", kMaxRangeKeyCount},
@@ -299,10 +306,12 @@ Task<Status> CatalogRebuild::StopActiveRecordings() {
     for (const MetadataEntry& entry : entries) {
       const Result<StoredRecording> stored = DecodeEntry(entry);
       if (!stored || IsArchivePage(stored->id)) continue;
-      const RecordingRecord& record = stored->record;
-      if (!record.stop_time) stops.push_back(context_.catalog.UpdateRecording(stored->id, stop));
-      if (record.stop_time >= restore_time && record.stop_reason == StopReason::kCatalogRestored)
+      const bool is_inserted = is_stopped_by_restore(stored->record);
+      if (!stored->record.stop_time || (is_inserted && takeover_time)) {
+        stops.push_back(context_.catalog.UpdateRecording(stored->id, stop));
+      } else if (is_inserted) {
         writes.push_back(WriteKey(GetStopPrefix(context_.membership) + stored->id, ""));
+      }
     }
     for (const Task<Status>& write : writes) {
       const Status status = co_await write;

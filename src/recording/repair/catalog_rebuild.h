@@ -38,7 +38,7 @@ class CatalogRebuild {
   Task<Status> AddLocalReplicas(StoredRecording recording);
   // Adds the live and the known nodes to `request.nodes`, and removes the lost ones.
   Task<Result<RebuildProgress>> ReadProgress(RebuildRequest& request);
-  Task<Status> StopActiveRecordings();
+  Task<Status> StopActiveRecordings(std::optional<WallTime> takeover_time);
   Task<bool> ReportStops();
   Task<Status> ReportStop(std::string key);
   // Deletes `key` if there is no `value`.

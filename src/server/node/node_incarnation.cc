@@ -196,7 +196,8 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeyRings
   AddRestoreRoute(http_router_, recording_service_,
                   cell_services_ ? std::bind_front(&RestorePublication::AwaitPublication,
                                                    &cell_services_->restore_publication)
-                                 : RestorePublisher());
+                                 : RestorePublisher(),
+                  cell_services_ ? &cell_services_->context.GetTable() : nullptr);
   whip_service_.AddRoutes(http_router_);
   AddSipRoutes(http_router_, cluster_clock, pin_store_, keys.token_key);
   AddPlacementRoute(http_router_, edge_.GetContext());
