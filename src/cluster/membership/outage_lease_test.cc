@@ -320,6 +320,15 @@ TEST(OutageLeaseTest, KnownIssueReplacementsOfFailedMajorityRevokeNobody) {
   ExpectKnownIssue("FIX-12", !cluster.IsInStore(identity));
 }
 
+TEST(OutageLeaseTest, KnownIssueOnlyNodeKeepsItsLeaseWithoutMonitors) {
+  MembershipTestCluster cluster(1);
+  const NodeIdentity identity = cluster.GetIdentity(0);
+  cluster.SetControlPlaneRunning(false);
+  cluster.RunFor(10s);
+  ASSERT_TRUE(cluster.IsInStore(identity));
+  ExpectKnownIssue("OPEN-47", cluster.HasLease(0));
+}
+
 TEST(OutageLeaseTest, KeepsBothSidesRunningWhenMostNodesAreCutFromMonitors) {
   MembershipTestCluster cluster(5);
   cluster.SetNodesIsolated({0, 1, 2}, true);
