@@ -4,7 +4,7 @@ Found by a model tester. The difference was billed.
 
 **Cause.** An event cannot precede the previous one, and all leaves were committed before any timeout.
 
-**Fix.** Both are committed in the order of their times. **Still open:** a controller that starts during the outage commits the leaves of different edges in the order of their arrival.
+**Fix.** Both are committed in the order of their times. A controller that starts during the outage still gets the leaves of different edges in any order: see [OPS-4](ops_4_late_departures.md).
 
 **Cost.** None.
 

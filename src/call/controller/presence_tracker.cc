@@ -173,7 +173,7 @@ void PresenceTracker::ListDueCommands(const CallRecord& record, std::vector<Call
     if (HasTimeout(record, participant_id, sequence) && has_capacity())
       commands.push_back({ResumeSession{participant_id}});
   }
-  // An event cannot precede the call's previous one, so those of an outage are committed in their order.
+  // The departures of an outage are reported in the order of their times.
   std::multimap<WallTime, CallCommand> departures;
   for (const auto& [participant_id, leave] : leaves_) {
     if (record.FindSession(participant_id) != nullptr) departures.emplace(leave.time, CallCommand{leave});

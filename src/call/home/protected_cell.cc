@@ -4,6 +4,8 @@
 #include "call/controller/command_client.h"
 #include "call/home/cell_protection.h"
 #include "call/home/run_for_each.h"
+#include "call/state/meter_confirmation.h"
+#include "call/state/usage_heartbeat.h"
 #include "cluster/cells/table_update.h"
 #include "cluster/membership/membership_keys.h"
 #include "cluster/membership/rendezvous_hash.h"
@@ -163,9 +165,17 @@ Task<Status> ProtectedCell::DiscardCall(CallId call_id, MetadataCondition table_
   }
   if (head && head->meter) {
     const std::string meter_key = GetMeterKey(call_id, head->meter->number);
+    const CellProtection protection = context_.GetSelf().protection;
+    std::optional<TimeDelta> renewal_age;
+    if (protection.renewal_time) renewal_age = protection.takeover_time - *protection.renewal_time;
     // What followed the last change of a backup's meter is unknown.
-    const WallTime end_time = IsHeadFromBackup(entry, context_.GetGeneration()) ? WallTime() : takeover_time;
-    const Status status = co_await CloseMeter(meter_key, table_condition, end_time);
+    Result<WallTime> end_time = WallTime();
+    if (!IsHeadFromBackup(entry, context_.GetGeneration())) {
+      end_time = co_await FindUsageEnd(context_.metadata_store, head->controller,
+                                       GetConfirmationTime(*head->meter), takeover_time, renewal_age);
+    }
+    if (!end_time) co_return end_time.GetError();
+    const Status status = co_await CloseMeter(meter_key, table_condition, *end_time);
     if (!status) co_return status;
   }
   co_return co_await keys.DeleteKeys(*values, entry.value);

@@ -80,6 +80,8 @@ struct SessionRecord {
   uint64_t waiting_sequence = 0;
   // Of a moved session or its tombstone: since when its identity has been present, through moves and reloads.
   std::optional<WallTime> origin_time;
+  // Of its latest `participant.joined`. Absent up to release 0.3.0.
+  std::optional<WallTime> event_time;
   Bytes unknown_fields;
 
   // It only keeps `closed_move_number`, until the resume tokens from before those moves have expired.
@@ -95,7 +97,7 @@ struct SessionRecord {
   bool operator==(const SessionRecord&) const = default;
   RONDE_SERIALIZE(id, number, identity, name, join_sequence, event_number, entry_sequence, timeout,
                   credentials, dialog, may_be_redial, permissions, has_joined_waiting, move_number, is_moved,
-                  closed_move_number, waiting_sequence, origin_time)
+                  closed_move_number, waiting_sequence, origin_time, event_time)
 };
 
 // No participant of a recorded meeting is connected.

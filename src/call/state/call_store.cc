@@ -413,6 +413,8 @@ CallStore::Batch CallStore::PrepareBatch(const Reservation& reservation) {
     // A call that is only read, and has no timeout pending, needs no controller.
     batch.needs_write = head.IsActive() || needs_fence_ || !is_usable_;
   }
+  if (context_.tenants != nullptr && working_.head.meter && is_usable_)
+    batch.needs_write |= context_.tenants->GetHeartbeat().SkipLocalOutages(*working_.head.meter);
   const auto close_ended_sessions = [&] {
     while (working_.head.end_sequence != 0 && !batch.IsFull())
       std::ignore = AddCommand(batch, {CloseEndedSession()});

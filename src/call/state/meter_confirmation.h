@@ -25,6 +25,7 @@ inline void SkipUsage(UsageMeter& meter, WallTime start_time, WallTime end_time)
   for (UsageGauge* gauge : {&meter.participants, &meter.encoders, &meter.recordings})
     gauge->change_time = end_time;
   meter.held_slot_count = 0;
+  meter.accrual_start_time.reset();
 }
 
 }  // namespace ronde

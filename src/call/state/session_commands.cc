@@ -27,6 +27,7 @@ void OpenSession(Transition& transition, SessionRecord session, bool is_resumed)
       access != ParticipantAccess())
     event.access = access;
   session.event_number = event.number;
+  session.event_time = event.time;
   session.timeout.reset();
   head.presence_time = transition.now;
   transition.changes.sessions[session.id] = session;
@@ -34,12 +35,12 @@ void OpenSession(Transition& transition, SessionRecord session, bool is_resumed)
 
 void ReportDeparture(Transition& transition, const SessionRecord& session, DepartureReason reason,
                      WallTime time) {
-  // A leave can be reported after a later join.
+  // A leave can be reported after later joins and leaves, and then keeps its time.
   WallTime& presence_time = transition.head.presence_time;
   presence_time = std::max(time, std::min(presence_time, transition.now));
   CallEvent& event = AddSessionEvent(transition, CallEventType::kParticipantLeft, session);
   event.number = session.event_number;
-  event.time = presence_time;
+  event.time = std::max(time, std::min(session.event_time.value_or(presence_time), presence_time));
   event.departure_reason = reason;
 }
 

@@ -19,7 +19,7 @@ void UpdateGauges(Transition& transition, UsageMeter& meter) {
     if (event.type == CallEventType::kParticipantJoined)
       meter.SetParticipantCount(++participant_count, event.time);
     if (event.type == CallEventType::kParticipantLeft)
-      meter.SetParticipantCount(--participant_count, event.time);
+      meter.RemoveParticipant(--participant_count, event.time);
   }
   for (const RecordingEdit& edit : transition.changes.recording_edits) {
     if (edit.type == RecordingEdit::Type::kStop) meter.SetRecordingCount(0, edit.time);
@@ -47,6 +47,7 @@ void UpdateMeter(Transition& transition) {
         {.number = std::exchange(meter.number, transition.TakeSequence()),
          .days = std::exchange(meter.days, {}),
          .is_closed = true});
+    meter.accrual_start_time.reset();
   }
 }
 

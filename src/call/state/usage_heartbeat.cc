@@ -18,6 +18,9 @@ constexpr TimeDelta kMaxFailoverDuration = 15s;
 // Per node ID. A call's head can name an older incarnation than the last after a series of crashes.
 constexpr size_t kMaxOldHeartbeatCount = 8;
 constexpr size_t kMaxSampledNodeCount = 5;
+constexpr TimeDelta kLeaseCheckInterval = 1s;
+// Each lasts over kMaxFailoverDuration, so more do not fit between two confirmations of a meter.
+constexpr size_t kMaxOutageCount = 32;
 constexpr TimeDelta kRequestTimeout = 500ms;
 
 struct HeartbeatRecord {
@@ -40,6 +43,23 @@ std::string GetHeartbeatKey(const NodeIdentity& node) {
   return fmt::format("{}{:016x}", GetHeartbeatPrefix(node.id), ToInteger(node.incarnation));
 }
 
+// Returns the later of `confirmation_time` and the last heartbeat, or nothing if `node` has stored none.
+Task<Result<std::optional<std::pair<WallTime, Revision>>>> ReadHeartbeat(MetadataStore& store,
+                                                                         NodeIdentity node,
+                                                                         WallTime confirmation_time) {
+  std::optional<std::pair<WallTime, Revision>> result;
+  const std::string key = GetHeartbeatKey(node);
+  const Result<MetadataResponse> response = co_await ReadKey(store, key);
+  if (!response) co_return response.GetError();
+  if (response->reads.at(0).empty()) co_return result;
+  const MetadataEntry& entry = response->reads[0].front();
+  // An unreadable heartbeat confirms no time, and must not block the call.
+  const Result<HeartbeatRecord> heartbeat = HeartbeatFormat::Decode(entry.value, key);
+  result.emplace(heartbeat ? std::max(confirmation_time, heartbeat->time) : confirmation_time,
+                 entry.revision);
+  co_return result;
+}
+
 Task<bool> IsRunning(Messenger& messenger, NodeIdentity node) {
   Channel<Result<NodeIdentity>> responses;
   messenger.Call(node.id, IncarnationRequest(), kRequestTimeout, responses.CreateCallback());
@@ -55,11 +75,43 @@ UsageHeartbeat::UsageHeartbeat(Scheduler& scheduler, Messenger& messenger, const
       messenger_(messenger),
       membership_(membership),
       store_(store),
+      lease_timer_(scheduler, [this] { CheckLease(); }),
       incarnation_handler_(messenger.RegisterRequestHandler<IncarnationRequest>(
           [this](const MessageSender&, const IncarnationRequest&, const auto& responder) {
             responder(membership_.GetSelf().identity);
           })),
-      tasks_(scheduler) {}
+      tasks_(scheduler) {
+  lease_timer_.StartPeriodic(kLeaseCheckInterval);
+}
+
+void UsageHeartbeat::CheckLease() {
+  const Timestamp now = scheduler_.GetNow();
+  if (now - lease_time_ > kMaxFailoverDuration) {
+    const WallTime end_time = scheduler_.GetWallTime();
+    if (outages_.empty() || outages_.back().lease_time != lease_time_)
+      outages_.push_back({lease_time_, end_time - (now - lease_time_)});
+    outages_.back().end_time = end_time;
+    if (outages_.size() > kMaxOutageCount) outages_.pop_front();
+  }
+  if (membership_.HasLease()) lease_time_ = now;
+}
+
+bool UsageHeartbeat::SkipLocalOutages(UsageMeter& meter) {
+  CheckLease();
+  bool has_changed = false;
+  for (const Outage& outage : outages_) {
+    // An end in the future is from before a step of the clock.
+    if (outage.end_time <= GetConfirmationTime(meter) || outage.end_time > scheduler_.GetWallTime()) continue;
+    // Unlike after a failover, the recording and the encoders continue without another command.
+    const UsageMeter previous = meter;
+    SkipUsage(meter, outage.start_time, outage.end_time);
+    meter.encoders.count = previous.encoders.count;
+    meter.recordings.count = previous.recordings.count;
+    meter.held_slot_count = previous.held_slot_count;
+    has_changed = true;
+  }
+  return has_changed;
+}
 
 std::shared_ptr<const void> UsageHeartbeat::AcquireHandle() {
   std::shared_ptr<const void> handle = handle_.lock();
@@ -105,19 +157,15 @@ Task<Result<std::optional<WallTime>>> UsageHeartbeat::FindOutageStart(NodeIdenti
                                                                       WallTime confirmation_time) {
   const std::optional<WallTime> no_outage;
   if (scheduler_.GetWallTime() - confirmation_time <= kMaxFailoverDuration) co_return no_outage;
-  const std::string key = GetHeartbeatKey(controller);
-  const Result<MetadataResponse> response = co_await ReadKey(store_, key);
-  if (!response) co_return response.GetError();
-  if (response->reads.at(0).empty()) co_return no_outage;
-  const MetadataEntry& entry = response->reads[0].front();
-  // An unreadable heartbeat confirms no time, and must not block the call.
-  const Result<HeartbeatRecord> heartbeat = HeartbeatFormat::Decode(entry.value, key);
-  const WallTime start_time = heartbeat ? std::max(confirmation_time, heartbeat->time) : confirmation_time;
+  const auto heartbeat = co_await ReadHeartbeat(store_, controller, confirmation_time);
+  if (!heartbeat) co_return heartbeat.GetError();
+  if (!*heartbeat) co_return no_outage;
+  const auto [start_time, revision] = **heartbeat;
   const TimeDelta duration = scheduler_.GetWallTime() - start_time;
   if (duration <= kMaxFailoverDuration) co_return no_outage;
   if (duration <= kMaxUnconfirmedMeterAge) {
     // Then only etcd or the failover was slow, and the edges have served their participants.
-    const bool has_quorum = co_await HasSurvivingQuorum(membership_.MakeEpoch(entry.revision));
+    const bool has_quorum = co_await HasSurvivingQuorum(membership_.MakeEpoch(revision));
     if (has_quorum) co_return no_outage;
   }
   co_return std::optional(start_time);
@@ -141,6 +189,18 @@ Task<bool> UsageHeartbeat::HasSurvivingQuorum(Epoch epoch) {
     if (is_running) ++running_count;
   }
   co_return running_count > 0 && 2 * running_count* old_nodes.size() >= node_count* sample_count;
+}
+
+Task<Result<WallTime>> FindUsageEnd(MetadataStore& store, NodeIdentity controller, WallTime confirmation_time,
+                                    WallTime takeover_time, std::optional<TimeDelta> renewal_age) {
+  const auto heartbeat = co_await ReadHeartbeat(store, controller, confirmation_time);
+  if (!heartbeat) co_return heartbeat.GetError();
+  // A controller of release 0.3.0 stores no heartbeat.
+  if (!*heartbeat && !renewal_age) co_return takeover_time;
+  WallTime end_time = *heartbeat ? (*heartbeat)->first : confirmation_time;
+  // Heartbeats also stop while only the cell's etcd is down.
+  if (renewal_age) end_time = std::max(end_time, takeover_time - *renewal_age);
+  co_return takeover_time - end_time > kMaxFailoverDuration ? end_time : takeover_time;
 }
 
 }  // namespace ronde

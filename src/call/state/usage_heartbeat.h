@@ -5,7 +5,11 @@
 //
 //   /ronde/usage-heartbeats/<node ID>/<incarnation>  WallTime
 
+#include <deque>
+
 #include "base/io/task.h"
+#include "base/io/timer.h"
+#include "call/state/usage_meter.h"
 #include "cluster/membership/membership.h"
 #include "cluster/membership/messenger.h"
 
@@ -25,7 +29,18 @@ class UsageHeartbeat {
   // `confirmation_time` is that of the call's meter.
   Task<Result<std::optional<WallTime>>> FindOutageStart(NodeIdentity controller, WallTime confirmation_time);
 
+  // Removes the times after the meter's last change in which this node was paused or had no lease. It would
+  // have been revoked if most nodes had run. Returns true if it has changed `meter`.
+  bool SkipLocalOutages(UsageMeter& meter);
+
  private:
+  struct Outage {
+    Timestamp lease_time;  // The last time with a lease before it.
+    WallTime start_time;
+    WallTime end_time;
+  };
+
+  void CheckLease();
   Task<bool> WriteHeartbeats();
   Task<Status> DeleteOldHeartbeats();
   // Whether at least half of the nodes have registered before `epoch`, and still run.
@@ -38,8 +53,17 @@ class UsageHeartbeat {
   std::weak_ptr<const void> handle_;
   bool is_writing_ = false;
   bool has_deleted_old_heartbeats_ = false;
+  Timestamp lease_time_ = scheduler_.GetNow();
+  std::deque<Outage> outages_;
+  Timer lease_timer_;
   Registration incarnation_handler_;
   TaskSet tasks_;
 };
+
+// Returns until when a lost cell counts a call of `controller`, whose meter has `confirmation_time`. That is
+// `takeover_time`, unless an outage has preceded the takeover. `renewal_age` is the age of the cell's last
+// renewal of its lease then, if that is known.
+Task<Result<WallTime>> FindUsageEnd(MetadataStore& store, NodeIdentity controller, WallTime confirmation_time,
+                                    WallTime takeover_time, std::optional<TimeDelta> renewal_age);
 
 }  // namespace ronde

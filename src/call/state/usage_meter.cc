@@ -33,7 +33,18 @@ int64_t GetDayNumber(WallTime time) {
   return std::chrono::floor<std::chrono::days>(time.time_since_epoch()).count();
 }
 
+void UsageMeter::RemoveParticipant(uint32_t remaining_count, WallTime time) {
+  SetParticipantCount(remaining_count, time);
+  for (auto& [day_number, amounts] : days) {
+    const WallTime day_time{std::chrono::days(day_number)};
+    const WallTime start_time = std::max({time, *accrual_start_time, day_time});
+    const WallTime end_time = std::min<WallTime>(participants.change_time, day_time + std::chrono::days(1));
+    amounts.participant_time -= std::clamp(end_time - start_time, TimeDelta(), amounts.participant_time);
+  }
+}
+
 void UsageMeter::SetParticipantCount(uint32_t count, WallTime time) {
+  if (!accrual_start_time) accrual_start_time = participants.change_time;
   SetGauge(participants, count, time, &UsageAmounts::participant_time, days);
 }
 

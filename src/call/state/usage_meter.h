@@ -3,6 +3,7 @@
 // What a tenant's call has used. See journal/decisions/usage_meters.md.
 
 #include <map>
+#include <optional>
 
 #include "base/serializable.h"
 #include "base/units.h"
@@ -47,7 +48,11 @@ struct UsageMeter {
   DailyUsage days;
   // A closed meter never changes, and is deleted when it is added to the tenant's totals.
   bool is_closed = false;
+  // `days` has all of the participants' time from then on. Absent means from their gauge's last change.
+  std::optional<WallTime> accrual_start_time;
 
+  // Takes back what was counted for that participant after `time`, from `accrual_start_time` on.
+  void RemoveParticipant(uint32_t remaining_count, WallTime time);
   // A `time` before the gauge's last change counts as the time of that change.
   void SetParticipantCount(uint32_t count, WallTime time);
   void SetEncoderCount(uint32_t count, WallTime time);
@@ -55,7 +60,8 @@ struct UsageMeter {
   void CloseAt(WallTime time);
 
   bool operator==(const UsageMeter&) const = default;
-  RONDE_SERIALIZE(number, participants, encoders, recordings, held_slot_count, days, is_closed)
+  RONDE_SERIALIZE(number, participants, encoders, recordings, held_slot_count, days, is_closed,
+                  accrual_start_time)
 };
 
 }  // namespace ronde

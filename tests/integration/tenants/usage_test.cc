@@ -120,6 +120,26 @@ TEST_F(UsageTest, DoesNotCountAShortOutageOfAllNodes) {
   }
 }
 
+TEST_F(UsageTest, DoesNotCountAPauseOfAllNodes) {
+  ScriptedParticipant& alice = Join("alice", 0, "acme~call");
+  StartRecording("acme~call");
+  world_.RunFor(30s);
+  for (const bool is_paused : {true, false}) {
+    for (int index = 0; index < kNodeCount; ++index) cluster_.SetNodePaused(index, is_paused);
+    world_.RunFor(is_paused ? 60s : 3s);
+  }
+  alice.Connect(0);
+  world_.RunFor(27s);
+  ASSERT_TRUE(alice.IsInCall());
+  RequestJson("POST", "/v1/calls/acme~call/end");
+  world_.RunFor(20s);
+  const json::value usage = GetUsage();
+  for (const char* resource : {"participant", "encoder", "recording"}) {
+    EXPECT_GE(GetSeconds(usage, resource), 60 - 8) << resource;
+    EXPECT_LE(GetSeconds(usage, resource), 60 + 2) << resource;
+  }
+}
+
 TEST_F(UsageTest, CountsAnOutageOfEtcdInWhichOnlyTheControllerFails) {
   ScriptedParticipant& bob = Join("bob", 0, "acme~call");
   const int controller_index = FindController("acme~call");
@@ -136,6 +156,40 @@ TEST_F(UsageTest, CountsAnOutageOfEtcdInWhichOnlyTheControllerFails) {
   Leave(alice);
   world_.RunFor(10s);
   EXPECT_GE(SumReportedSeconds(), 100);
+  EXPECT_NEAR(GetSeconds(GetUsage(), "participant"), SumReportedSeconds(), kRoundingSeconds);
+}
+
+TEST_F(UsageTest, ControllerThatStartsDuringAnOutageCountsEachLeaveWithItsOwnTime) {
+  ScriptedParticipant& probe = Join("probe", 0, "acme~call");
+  const int controller_index = FindController("acme~call");
+  Leave(probe);
+  api_node_index_ = (controller_index + 1) % kNodeCount;
+  std::map<std::string, WallTime> leave_times;
+  // The edges repeat their leaves in the same order in each round.
+  for (int late_index = 1; late_index < kNodeCount; ++late_index) {
+    std::map<std::string, ScriptedParticipant*> participants;
+    for (int index = 1; index < kNodeCount; ++index) {
+      const std::string identity =
+          fmt::format("{}-{}-{}", index == late_index ? "late" : "early", late_index, index);
+      participants[identity] = &Join(identity, (controller_index + index) % kNodeCount, "acme~call");
+    }
+    world_.GetMetadataService().SetAvailable(false);
+    for (const auto& [identity, participant] : participants) {
+      world_.RunFor(10s);
+      leave_times[identity] = client_host_.GetWallTime();
+      Leave(*participant);
+    }
+    cluster_.KillNode(controller_index);
+    world_.RunFor(2s);
+    world_.GetMetadataService().SetAvailable(true);
+    ASSERT_TRUE(cluster_.RestartNode(controller_index, EventDisk::kKept));
+    world_.RunFor(30s);
+  }
+  for (const json::value& event : events_) {
+    if (event.at("type") != "participant.left" || event.at("identity") == "probe") continue;
+    const WallTime time(TimeDelta(event.at("time_us").as_int64()));
+    EXPECT_LT(std::chrono::abs(time - leave_times.at(event.at("identity").as_string().c_str())), 1s) << event;
+  }
   EXPECT_NEAR(GetSeconds(GetUsage(), "participant"), SumReportedSeconds(), kRoundingSeconds);
 }
 
@@ -362,6 +416,32 @@ TEST_F(CellUsageTest, CountsACallOfARestoredBackupNoLongerThanItLasted) {
   EXPECT_THAT(usage.at("unreachable_cells").as_array(), testing::IsEmpty());
   EXPECT_EQ(usage.at("open_call_count"), 0);
   EXPECT_LE(GetSeconds(usage, "participant"), SumReportedSeconds() + kRoundingSeconds);
+}
+
+TEST_F(CellUsageTest, DoesNotCountAnOutageThatATakeoverEnds) {
+  for (const int cell_index : {0, 1}) ASSERT_TRUE(WaitForProtection(cell_index, ProtectionState::kProtected));
+  world_.RunFor(2s);
+  CreateCall(0, "acme~call");
+  const int home = ListHomes("acme~call").at(0);
+  Join("alice", 5 * home, "acme~call");
+  api_node_index_ = kUsNode;
+  StartRecording("acme~call");
+  world_.RunFor(30s);
+  for (const int cell_index : {0, 1}) cluster_.KillCell(cell_index);
+  world_.RunFor(2min);
+  cluster_.RestartCell(1 - home);
+  ASSERT_TRUE(WaitForProtection(home, ProtectionState::kMoved));
+  world_.RunFor(5s);
+  RequestJson("POST", "/v1/calls/acme~call/end");
+  cluster_.RestartCell(home);
+  world_.RunFor(30s);
+  const json::value usage = GetUsage();
+  EXPECT_EQ(usage.at("is_complete"), true);
+  // Until the last heartbeat, and from the takeover until the end.
+  for (const char* resource : {"participant", "encoder", "recording"}) {
+    EXPECT_GE(GetSeconds(usage, resource), 30 - 5 - 1) << resource;
+    EXPECT_LE(GetSeconds(usage, resource), 30 + 5 + 2) << resource;
+  }
 }
 
 TEST_F(CellUsageTest, FlagsALostCellAndCountsItsCallOnceAfterItsReturn) {
