@@ -78,7 +78,7 @@ void AddRestoreRoute(HttpRouter& router, RecordingService& service, RestorePubli
         auto complete_catalog = [&service, cell_table, request = *std::move(request),
                                  responder = std::move(responder)](const Status& publication) mutable {
           if (cell_table != nullptr && cell_table->GetSelf().protection.IsLost())
-            request.takeover_time = cell_table->GetSelf().protection.takeover_time;
+            request.takeover_time = cell_table->GetSelf().protection.GetTakeoverTimeInLostCell();
           service.CompleteCatalog(request, [publication, responder](const Result<RebuildProgress>& progress) {
             SendProgress(progress, publication, responder);
           });
