@@ -71,7 +71,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     asio::ip::tcp::socket& socket = stream_.next_layer().socket();
     const asio::ip::tcp::endpoint source = ToTcpEndpoint({state_->options.address.ip, 0});
     ErrorValue error;
-    if (socket.open(source.protocol(), error) || socket.bind(source, error)) return Close();
+    if (socket.open(source.protocol(), error) || socket.bind(source, error)) return Close(error);
     socket.async_connect(ToTcpEndpoint(peer_), BindHandler(&Connection::HandleConnect));
   }
 
@@ -80,14 +80,16 @@ class Connection : public std::enable_shared_from_this<Connection> {
     queued_output_.size() > kMaxQueuedBytes ? Close() : WriteOutput();
   }
 
-  void Close() {
+  // `error` is reported if the connection has not opened.
+  void Close(const ErrorValue& error = asio::error::connection_aborted) {
     if (std::exchange(is_closed_, true)) return;
     state_->connections.erase(peer_);
     timer_.cancel();
     stream_.next_layer().close();
-    state_->loop.PostTask([handler = state_->close_handler, peer = peer_] {
-      if (*handler) (*handler)(peer);
-    });
+    state_->loop.PostTask(
+        [handler = state_->close_handler, peer = peer_, open_error = is_open_ ? "" : error.message()] {
+          if (*handler) (*handler)(peer, open_error);
+        });
   }
 
  private:
@@ -104,7 +106,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void SetTimeout(TimeDelta timeout) {
     timer_.expires_after(timeout);
     timer_.async_wait([self = shared_from_this()](const ErrorValue& error) {
-      if (!error) self->Close();
+      if (!error) self->Close(asio::error::timed_out);
     });
   }
 
@@ -116,7 +118,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void HandleOpen(const ErrorValue& error) {
     if (error && !queued_output_.empty())
       spdlog::warn("connection to address={} failed: {}", peer_.ToString(), error.message());
-    if (error) return Close();
+    if (error) return Close(error);
     is_open_ = true;
     ErrorValue ignored_error;
     stream_.next_layer().socket().set_option(

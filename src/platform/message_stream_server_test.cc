@@ -105,7 +105,11 @@ TEST_F(MessageStreamServerTest, ReportsAClosedAndARefusedConnection) {
   Server& caller = StartServer();
   Server& callee = StartServer();
   std::vector<SocketAddress> closed_addresses;
-  caller.streams->SetCloseHandler([&](const SocketAddress& address) { closed_addresses.push_back(address); });
+  std::vector<std::string> open_errors;
+  caller.streams->SetCloseHandler([&](const SocketAddress& address, std::string_view open_error) {
+    closed_addresses.push_back(address);
+    open_errors.emplace_back(open_error);
+  });
   SendText(caller, callee, "first\n");
   ASSERT_TRUE(WaitForMessages(callee, 1));
   EXPECT_TRUE(closed_addresses.empty());
@@ -114,6 +118,7 @@ TEST_F(MessageStreamServerTest, ReportsAClosedAndARefusedConnection) {
   SendText(caller, callee, "second\n");
   ASSERT_TRUE(loop_.RunUntil([&] { return closed_addresses.size() == 2; }, 30s));
   EXPECT_EQ(closed_addresses, std::vector(2, callee.address));
+  EXPECT_EQ(open_errors, (std::vector<std::string>{"", "Connection refused"}));
 }
 
 }  // namespace

@@ -13,7 +13,8 @@ namespace ronde {
 class MessageStreams {
  public:
   using Receiver = std::function<void(const SocketAddress& source, std::string_view message)>;
-  using CloseHandler = std::function<void(const SocketAddress& remote_address)>;
+  // `open_error` is empty if the connection was open.
+  using CloseHandler = std::function<void(const SocketAddress& remote_address, std::string_view open_error)>;
 
   virtual ~MessageStreams() = default;
 

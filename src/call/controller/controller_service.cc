@@ -346,7 +346,7 @@ void ControllerService::RegisterCommandHandlers() {
   registrations_.push_back(messenger.RegisterRequestHandler<ClaimDialogRequest>(
       [this](const MessageSender& sender, const ClaimDialogRequest& request, const auto& responder) {
         const Result<CallCoordinator*> coordinator = GetCoordinator(request.call_id, sender);
-        coordinator ? (*coordinator)->GetDialogs().HandleClaim(request.claim, responder)
+        coordinator ? (*coordinator)->GetDialogs().HandleClaim(request, responder)
                     : responder(coordinator.GetError());
       }));
   registrations_.push_back(messenger.RegisterRequestHandler<UpdateDialogRequest>(

@@ -20,17 +20,21 @@ void DialogSupervisor::HandleUpdate(const UpdateDialog& update, std::function<vo
                      }});
 }
 
-void DialogSupervisor::HandleClaim(const ClaimDialog& claim,
+void DialogSupervisor::HandleClaim(const ClaimDialogRequest& request,
                                    std::function<void(Result<ClaimOutcome>)> callback) {
-  const auto respond = [this, pending_claim = pending_claims_.insert(claim.participant_id),
+  const ClaimDialog& claim = request.claim;
+  const auto respond = [this, participant = request.participant,
+                        pending_claim = pending_claims_.insert(claim.participant_id),
                         callback = std::move(callback)](const Result<CommandResult>& result) {
     const ParticipantId participant_id = pending_claims_.extract(pending_claim).value();
     if (!result) return callback(result.GetError());
     const SessionRecord* session = store_.FindRecord()->FindSession(participant_id);
-    if (session == nullptr) return callback(ClaimOutcome());
+    const CallSettings& settings = store_.FindRecord()->settings;
+    if (session == nullptr)
+      return callback(
+          ClaimOutcome{.forwarding = participant ? settings.FindForwarding(*participant) : std::nullopt});
     callback(ClaimOutcome{session->number, session->dialog, session->has_joined_waiting,
-                          store_.FindRecord()->settings.FindForwarding(session->ToParticipant()),
-                          session->credentials});
+                          settings.FindForwarding(session->ToParticipant()), session->credentials});
   };
   store_.AddRequest({[claim](const CallRecord&) { return CallCommand{claim}; },
                      context_.scheduler.GetNow() + kDialogCommitTimeout, respond, MetadataPriority::kUrgent});

@@ -18,7 +18,7 @@ class DialogSupervisor {
       : context_(context), call_id_(call_id), store_(store) {}
 
   void HandleUpdate(const UpdateDialog& update, std::function<void(Status)> callback);
-  void HandleClaim(const ClaimDialog& claim, std::function<void(Result<ClaimOutcome>)> callback);
+  void HandleClaim(const ClaimDialogRequest& request, std::function<void(Result<ClaimOutcome>)> callback);
   // Call a few times per second. The first call that finds an orphan leaves it to its standbys.
   void RunMaintenance(const CallRecord& record);
 

@@ -74,8 +74,10 @@ struct ClaimDialogRequest {
 
   CallId call_id;
   ClaimDialog claim;
+  // From the claimant's copy. If that session has ended, the outcome still has its `forwarding`.
+  std::optional<Participant> participant;
 
-  RONDE_SERIALIZE(call_id, claim)
+  RONDE_SERIALIZE(call_id, claim, participant)
 };
 
 // From the controller: the dialog's owner is revoked, so the recipient should claim it.

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/serialization.h"
+#include "gateway/sip/room_responses.h"
 
 namespace ronde {
 namespace {
@@ -34,8 +35,13 @@ void DialAgent::HandleNotice(const DialNotice& notice) {
     if (entry != dials_.end() && !entry->second.sip_call_id.empty())
       callbacks_.stop_session(entry->second.sip_call_id, dial.progress.reason);
     if (dial.owner == self || dial.progress.cancellation.empty()) return;
-    if (const Result<SipCancellation> cancellation = Deserialize<SipCancellation>(dial.progress.cancellation))
-      context_.endpoint.SendCancellation(*cancellation);
+    Result<SipCancellation> cancellation = Deserialize<SipCancellation>(dial.progress.cancellation);
+    if (!cancellation) return;
+    context_.endpoint.SendCancellation(*cancellation);
+    // A CANCEL has no effect after the answer. A caller may end an early dialog too (RFC 3261, section 15).
+    if (std::optional<SipDialog>& dialog = cancellation->early_dialog)
+      SendCallerRequest(context_, CreateBye(*dialog, "the node that dialled has failed"), dialog->next_hop,
+                        [](const SipMessage&) {});
     return;
   }
   if (entry != dials_.end() || dials_.size() >= kMaxDialCount || !context_.membership.HasLease() ||

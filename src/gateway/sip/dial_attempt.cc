@@ -6,6 +6,36 @@
 #include "gateway/sip/room_responses.h"
 
 namespace ronde {
+namespace {
+
+// A proxy and a server each ask, and may each renew a nonce.
+constexpr int kMaxChallengeCount = 4;
+
+struct ChallengedRequest {
+  SipMessage request;
+  SipPeer next_hop;
+  std::function<void(const SipMessage&)> on_response;
+  std::function<void(SipMessage&)> edit_repetition;
+  DigestClient digest_client;
+  int challenge_count = 0;
+};
+
+// NOLINTNEXTLINE(misc-no-recursion): each response runs from a task of its own.
+void SendChallengedRequest(SipEndpoint& endpoint, const ChallengedRequest& sent) {
+  endpoint.SendRequest(sent.request, sent.next_hop,
+                       [&endpoint, next = sent](const SipMessage& response) mutable {
+                         if ((response.status != 401 && response.status != 407) ||
+                             ++next.challenge_count > kMaxChallengeCount ||
+                             !next.digest_client.AddChallenge(response, next.next_hop.address))
+                           return next.on_response(response);
+                         ++next.request.sequence_number;
+                         next.digest_client.AuthorizeRequest(next.request);
+                         if (next.edit_repetition) next.edit_repetition(next.request);
+                         SendChallengedRequest(endpoint, next);
+                       });
+}
+
+}  // namespace
 
 DialAttempt::DialAttempt(const RoomContext& context, Options options,
                          std::function<void(std::optional<OutgoingInvite::Answer>)> on_finished)
@@ -80,16 +110,9 @@ void DialAttempt::Stop(DialState state, std::string_view reason, int sip_status)
 void SendCallerRequest(const RoomContext& context, SipMessage request, const SipPeer& next_hop,
                        std::function<void(const SipMessage&)> on_response,
                        std::function<void(SipMessage&)> edit_repetition) {
-  auto handle_response = [&context, request, next_hop, on_response = std::move(on_response),
-                          edit_repetition = std::move(edit_repetition)](const SipMessage& response) mutable {
-    if ((response.status != 401 && response.status != 407) ||
-        !context.network.dial_policy.AuthorizeRequest(request, response, next_hop.address))
-      return on_response(response);
-    ++request.sequence_number;
-    if (edit_repetition) edit_repetition(request);
-    context.endpoint.SendRequest(request, next_hop, on_response);
-  };
-  context.endpoint.SendRequest(std::move(request), next_hop, std::move(handle_response));
+  SendChallengedRequest(context.endpoint,
+                        {std::move(request), next_hop, std::move(on_response), std::move(edit_repetition),
+                         DigestClient(context.network.dial_policy)});
 }
 
 }  // namespace ronde

@@ -42,8 +42,8 @@ class DialAttempt {
   Timer ring_timer_;
 };
 
-// Sends a request in a dialog that this side has started, and answers one challenge. `edit_repetition` gets
-// the authorized request, which has the next sequence number.
+// Sends a request in a dialog that this side has started, and answers its challenges. `edit_repetition` gets
+// each authorized request, which has the next sequence number.
 void SendCallerRequest(const RoomContext& context, SipMessage request, const SipPeer& next_hop,
                        std::function<void(const SipMessage&)> on_response,
                        std::function<void(SipMessage&)> edit_repetition = nullptr);

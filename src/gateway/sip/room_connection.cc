@@ -1,5 +1,6 @@
 #include "gateway/sip/room_connection.h"
 
+#include "gateway/sip/audio_limiter.h"
 #include "gateway/sip/rtp_port_pool.h"
 #include "rtc/rtp/rtp_time.h"
 
@@ -53,9 +54,19 @@ struct RoomConnection::Link {
                  std::optional<uint32_t> csrc) {
     const auto send_frame = [&] { return connection->SendFrame(track_index, 0, frame, rtp_timestamp, csrc); };
     const SipStreamKind kind = SipMediaConnection::GetStreamKind(track_index);
-    if (kind == SipStreamKind::kAudio) return static_cast<void>(send_frame());
+    if (kind == SipStreamKind::kAudio && !audio_limiter) return static_cast<void>(send_frame());
+    if (kind == SipStreamKind::kAudio) {
+      for (const AudioLimiter::Packet& packet : audio_limiter->ConvertPacket(frame, rtp_timestamp))
+        connection->SendFrame(track_index, 0, packet.frame, packet.rtp_timestamp, csrc);
+      return;
+    }
     is_awaiting_keyframe[kind] = (is_awaiting_keyframe[kind] && !frame->is_keyframe) || !send_frame();
     if (is_awaiting_keyframe[kind]) PostEvent(&Callbacks::on_frame_dropped, kind);
+  }
+
+  void SetAudioLimits(const std::optional<SipStream>& audio) {
+    if (!audio || (!audio->max_opus_bitrate && !audio->max_packet_duration)) return audio_limiter.reset();
+    if (!audio_limiter || !audio_limiter->HasLimitsOf(*audio)) audio_limiter.emplace(*audio);
   }
 
   void PostProgress() {
@@ -86,6 +97,7 @@ struct RoomConnection::Link {
   std::optional<SipMediaConnection> connection;
   uint32_t session_number = 0;
   PerSipStream<bool> is_awaiting_keyframe{};
+  std::optional<AudioLimiter> audio_limiter;
 };
 
 RoomConnection::RoomConnection(const RoomContext& context, RtpChannel::Options options, Callbacks callbacks)
@@ -189,6 +201,7 @@ void RoomConnection::Negotiate(const SipDescription& local, const SipDescription
       [link = link_.get(), local, remote, restart = std::move(restart), session_number = session_number_] {
         link->session_number = session_number;
         link->connection->Negotiate(local, remote, restart);
+        link->SetAudioLimits(remote.streams[SipStreamKind::kAudio]);
       });
 }
 

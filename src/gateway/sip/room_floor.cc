@@ -139,6 +139,11 @@ void RoomFloor::SetReceivingSlides(bool is_receiving) {
   if (session_) session_->SetOtherPresenter(is_receiving);
 }
 
+void RoomFloor::HandleSlidesPacket() {
+  first_frame_timer_.Stop();
+  if (is_taken_over_ && session_) session_->RevokeLostGrant();
+}
+
 void RoomFloor::RevokeFloor() {
   if (!session_ || !IsGranted()) return;
   context_.counters.Increment("sip_floor_revocations");

@@ -36,7 +36,7 @@ class RoomFloor {
   // A room that gets no slides, as without an encoder slot, is told of no presentation. It sees the share in
   // its composite.
   void SetReceivingSlides(bool is_receiving);
-  void HandleSlidesPacket() { first_frame_timer_.Stop(); }
+  void HandleSlidesPacket();
   bool IsGranted() const { return state_.holder == FloorState::Holder::kClient; }
 
  private:
@@ -48,6 +48,7 @@ class RoomFloor {
   const std::function<bool()> is_serving_;
   const std::function<void()> on_change_;
   std::optional<FloorSession> session_;
+  const bool is_taken_over_ = state_.conference_id != 0;
   bool is_started_ = false;
   bool is_permitted_ = false;
   std::optional<bool> is_receiving_slides_;

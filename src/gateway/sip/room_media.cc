@@ -116,6 +116,7 @@ void RoomMedia::AddPeerAddresses(std::vector<SocketAddress> addresses) {
 Status RoomMedia::Negotiate(SipDescription remote, SdpRole role) {
   for (const SipStreamKind kind : kSipStreamKinds) {
     std::optional<SipStream>& stream = remote.streams[kind];
+    if (stream && record_.dialog.IsBehindNat(stream->rtp_address)) stream->is_behind_nat = true;
     if (role == SdpRole::kOffer || !stream) continue;
     // An answer adds neither a stream nor encryption.
     if (!local_.streams[kind]) {

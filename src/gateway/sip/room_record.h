@@ -150,7 +150,9 @@ struct RelaySipRequest {
   SipMessage request;
   // For a recipient that no longer has the dialog.
   std::optional<SipPeer> next_hop;
-  RONDE_SERIALIZE(request, next_hop)
+  // If present, the room is to respond to this address, and the recipient returns no response.
+  std::optional<SocketAddress> response_address;
+  RONDE_SERIALIZE(request, next_hop, response_address)
 };
 
 struct RoomEnded {

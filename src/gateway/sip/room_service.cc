@@ -115,6 +115,10 @@ void RoomService::HangUpRooms() {
 
 void RoomService::RelayRequest(NodeId sender, RelaySipRequest relay,
                                std::function<void(Result<SipMessage>)> responder) {
+  if (relay.response_address && relay.next_hop) {
+    endpoint_.SendRequestForOtherHost(std::move(relay.request), *relay.next_hop, *relay.response_address);
+    return responder(SipMessage());
+  }
   const auto session = sessions_.find({relay.request.call_id, relay.request.to.tag});
   RoomHandover* const handover = session != sessions_.end() ? session->second.FindHandover() : nullptr;
   if (handover != nullptr)
@@ -130,6 +134,10 @@ void RoomService::HandleRequest(const SipMessage& request, const SipPeer& peer) 
   if (has_session && request.method == "CANCEL") return session->second.HandleCancel(request, peer);
   if (has_session && request.to.tag == session->second.GetLocalTag())
     return session->second.HandleRequest(request, peer);
+  // A dial that rings has no key with the callee's tag.
+  if (const auto dial = sessions_.find({request.call_id, ""});
+      dial != sessions_.end() && dial->second.IsDialling() && request.to.tag == dial->second.GetLocalTag())
+    return dial->second.HandleRequest(request, peer);
   if (request.method == "ACK") return;
   if (const std::optional<SipMessage> response = HandleRequestOutsideDialog(request, peer, has_session))
     endpoint_.SendStatelessResponse(*response, peer);

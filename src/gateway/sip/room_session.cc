@@ -32,6 +32,9 @@ constexpr TimeDelta kProbeInterval = 5s;
 constexpr TimeDelta kKeepAliveInterval = 25s;
 // After a 491 or 500, RFC 3261, section 14.1 allows the callee 0 to 2 s.
 constexpr BackoffPolicy kReinviteBackoff{.initial_delay = 300ms, .max_delay = 1s};
+// After a 491, the caller waits this much longer, so that the two sides do not collide again.
+constexpr TimeDelta kCallerGlareDelay = 2100ms;
+constexpr BackoffPolicy kRefreshBackoff{.initial_delay = 1s, .max_delay = 5min};
 constexpr BackoffPolicy kStatusBackoff{.initial_delay = 1s, .max_delay = 30s};
 // An SBC may refuse a new address until it has noticed that the previous one is gone.
 constexpr TimeDelta kRefusedTakeoverTimeout = 10s;
@@ -44,6 +47,11 @@ constexpr TimeDelta kTakeoverTimeout = kSipTransactionTimeout + 8s;
 bool IsAnswerOfRoom(const SipMessage& response) {
   constexpr std::array kRefusalStatuses = {400, 401, 403, 405, 406, 415, 486, 488, 491, 501, 603};
   return response.IsSuccess() || std::ranges::count(kRefusalStatuses, response.status) > 0;
+}
+
+// After this long without a refresh, the side that does not refresh ends the call (RFC 4028, section 10).
+TimeDelta GetRefreshTimeout(TimeDelta interval) {
+  return interval - std::min<TimeDelta>(interval / 3, kSipTransactionTimeout);
 }
 
 bool IsRefusalOfOffer(int status) { return status == 400 || status == 488 || status == 606; }
@@ -73,6 +81,8 @@ RoomSession::RoomSession(const RoomContext& context, RoomRecord record, std::fun
       reinvite_backoff_(kReinviteBackoff),
       status_backoff_(kStatusBackoff),
       refresh_time_(start_time_),
+      session_timer_start_time_(start_time_),
+      refresh_backoff_(kRefreshBackoff),
       eviction_timer_(context.scheduler, [this] { Evict(); }),
       port_timer_(context.scheduler, [this] { InitializeMedia(); }),
       admission_timer_(context.scheduler, [this] { ReportAdmission(); }),
@@ -319,7 +329,8 @@ void RoomSession::HandleCancel(const SipMessage& cancel, const SipPeer& peer) {
 }
 
 void RoomSession::HandleRequest(const SipMessage& request, const SipPeer& peer) {
-  if (state_ == State::kAdmitting || state_ == State::kDialling || state_ == State::kEnded) return;
+  if (state_ == State::kAdmitting || state_ == State::kEnded) return;
+  if (state_ == State::kDialling) return HandleEarlyRequest(request, peer);
   if (IsOwner()) record_.relay_node_id.reset();
   if (request.method == "ACK") return HandleAck(request);
   if (request.sequence_number < record_.dialog.remote_sequence_number)
@@ -369,7 +380,7 @@ SipMessage RoomSession::CreateAcceptance(const SipMessage& request) {
   SipMessage response = CreateSipResponse(request, 200, GetLocalTag());
   AddSessionHeaders(response);
   record_.session_timer = AcceptSessionTimer(request, response);
-  refresh_time_ = context_.scheduler.GetNow();
+  RestartSessionTimer();
   if (request.method == "INVITE") pending_ack_ = {request.sequence_number, !request.HasSdp()};
   if (request.HasSdp()) {
     response.SetBody(kSdpContentType, media_.CreateAnswer());
@@ -461,7 +472,15 @@ void RoomSession::ProbeDirectPath() {
   if (!record_.relay_node_id || !IsOwner() || !context_.membership.HasLease() ||
       std::exchange(has_probed_direct_path_, true))
     return;
+  const RelaySipRequest relay{record_.dialog.CreateRequest("OPTIONS"), record_.dialog.next_hop,
+                              context_.network.listeners.address};
   SendDirectRequest(record_.dialog.CreateRequest("OPTIONS"), [](const SipMessage&) {});
+  // A firewall admits the retransmissions of that request once the room has sent this node a response.
+  context_.scheduler.ScheduleTask(
+      context_.scheduler.GetNow() + kSipRetransmissionInterval / 2, guard_.Bind([this, relay] {
+        if (const std::optional<NodeId> node_id = SelectRelayNode())
+          context_.messenger.Call(*node_id, relay, kRelayTimeout, [](const Result<SipMessage>&) {});
+      }));
 }
 
 void RoomSession::SendReinvite() {
@@ -519,10 +538,10 @@ void RoomSession::HandleReinviteResponse(const SipMessage& response) {
     min_session_seconds_ = response.min_session_seconds;
     return reinvite_timer_.StartAfter(reinvite_backoff_.TakeDelay(context_.scheduler));
   }
-  if (!response.IsSuccess()) return HandleReinviteFailure(response.status);
+  if (!response.IsSuccess()) return HandleReinviteFailure(response);
   record_.unsent_ack.reset();
   reinvite_backoff_.Reset();
-  refresh_time_ = context_.scheduler.GetNow();
+  RestartSessionTimer();
   // Some rooms omit an answer that has not changed.
   if (const Status status =
           response.HasSdp() ? media_.ApplyDescription(response.body, SdpRole::kAnswer) : kOk;
@@ -530,7 +549,7 @@ void RoomSession::HandleReinviteResponse(const SipMessage& response) {
     relay_node_.reset();
     return HangUp(status.GetError().message);
   }
-  if (response.contact) record_.dialog.remote_target = *response.contact;
+  record_.dialog.HandleRefreshResponse(response);
   if (const std::optional<SessionExpires>& expires = response.session_expires) {
     record_.session_timer = {std::max(expires->seconds, kMinSessionSeconds) * 1s,
                              expires->refresher != "uas"};
@@ -541,7 +560,8 @@ void RoomSession::HandleReinviteResponse(const SipMessage& response) {
   ReplicateRecord();
 }
 
-void RoomSession::HandleReinviteFailure(int status) {
+void RoomSession::HandleReinviteFailure(const SipMessage& response) {
+  const int status = response.status;
   const Timestamp now = context_.scheduler.GetNow();
   if (status == 481) return EndSession("the room no longer knows the dialog");
   const bool is_taking_over = state_ == State::kTakingOver;
@@ -555,6 +575,9 @@ void RoomSession::HandleReinviteFailure(int status) {
   if (may_be_gone &&
       now - std::max(refresh_time_, media_.GetConnection().GetLastReceiveTime()) >= 2 * kSilenceTimeout)
     return HangUp(fmt::format("the room is unreachable: status={}", status), Departure::kDisconnected);
+  // In a takeover, the room's request is pending at the previous owner, and the room has no media meanwhile.
+  if (status == 491 && record_.dialog.is_caller && !is_taking_over)
+    return reinvite_timer_.StartAfter(kCallerGlareDelay + reinvite_backoff_.TakeDelay(context_.scheduler));
   if (status == 491 || status == 500 || may_be_gone ||
       (is_taking_over && now - start_time_ < kRefusedTakeoverTimeout))
     return reinvite_timer_.StartAfter(reinvite_backoff_.TakeDelay(context_.scheduler));
@@ -563,6 +586,23 @@ void RoomSession::HandleReinviteFailure(int status) {
   if (is_taking_over || (status == 408 && IsSilent(now)))
     return HangUp(fmt::format("the re-INVITE failed with status={}", status), Departure::kDisconnected);
   refresh_time_ = now;
+  ScheduleRefreshRetry(response.retry_after_s * 1s);
+}
+
+void RoomSession::RestartSessionTimer() {
+  refresh_time_ = session_timer_start_time_ = context_.scheduler.GetNow();
+  refresh_retry_time_.reset();
+  refresh_backoff_.Reset();
+}
+
+// Only a 2xx extends the session (RFC 4028, section 10). The retries end when the room may hang up. If it
+// does not, they continue once per refresh period.
+void RoomSession::ScheduleRefreshRetry(TimeDelta min_delay) {
+  const Timestamp now = context_.scheduler.GetNow();
+  const TimeDelta interval = record_.session_timer.interval;
+  const TimeDelta remaining_time = session_timer_start_time_ + GetRefreshTimeout(interval) - now;
+  const TimeDelta delay = std::max(min_delay, refresh_backoff_.TakeDelay(context_.scheduler));
+  refresh_retry_time_ = now + (remaining_time > 0s ? std::min(delay, remaining_time / 2) : interval / 2);
 }
 
 void RoomSession::SendInfo(SipMessage request) {
@@ -674,12 +714,12 @@ void RoomSession::CheckTimeouts(Timestamp now) {
   if (state_ == State::kTakingOver && now - start_time_ >= kTakeoverTimeout)
     return HangUp("the room did not accept the takeover", Departure::kDisconnected);
   // RFC 4028, section 10.
-  if (has_timer &&
-      session_age >=
-          interval - (is_local_refresher ? 0s : std::min<TimeDelta>(interval / 3, kSipTransactionTimeout)))
+  if (has_timer && session_age >= (is_local_refresher ? interval : GetRefreshTimeout(interval)))
     return HangUp("the session timer expired", Departure::kDisconnected);
-  if ((IsSilent(now) && session_age >= kSilenceTimeout) ||
-      (has_timer && is_local_refresher && session_age >= interval / 2))
+  const bool is_refresh_due = has_timer && is_local_refresher &&
+                              now - session_timer_start_time_ >= interval / 2 &&
+                              now >= refresh_retry_time_.value_or(now);
+  if (((IsSilent(now) && session_age >= kSilenceTimeout) || is_refresh_due) && !reinvite_timer_.IsRunning())
     SendReinvite();
 }
 
@@ -739,7 +779,18 @@ void RoomSession::HangUp(std::string_view cause, Departure departure) {
 
 void RoomSession::SendBye(std::string_view cause) {
   SendAnswerAck();
-  SendRequest(CreateBye(record_.dialog, cause), [](const SipMessage&) {});
+  SipMessage bye = CreateBye(record_.dialog, cause);
+  if (state_ != State::kAnswered || !pending_ack_)
+    return SendRequest(std::move(bye), [](const SipMessage&) {});
+  // A room that has not got the 200 yet refuses a BYE, and then starts its call (RFC 3261, section 15).
+  context_.endpoint.CallAfterAck(bye.call_id, bye.to.tag, pending_ack_->sequence_number,
+                                 [&endpoint = context_.endpoint, bye, next_hop = record_.dialog.next_hop,
+                                  release_ports = media_.GetConnection().CreatePortReleaser()] {
+                                   endpoint.SendRequest(bye, next_hop,
+                                                        [release_ports](const SipMessage& response) {
+                                                          if (response.IsSuccess()) release_ports();
+                                                        });
+                                 });
 }
 
 void RoomSession::EndSession(std::string_view cause, Departure departure,

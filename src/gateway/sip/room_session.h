@@ -27,6 +27,7 @@ class RoomSession {
   void Dial(DialAttempt::Options options, std::function<void(const OutgoingInvite::Answer&)> on_answered);
   // Does nothing once the room has answered.
   void StopDial(std::string_view cause);
+  bool IsDialling() const { return state_ == State::kDialling; }
 
   // For a request that carries the dialog's tags.
   void HandleRequest(const SipMessage& request, const SipPeer& peer);
@@ -93,6 +94,7 @@ class RoomSession {
   void SendAnswerAck();
   void FinishEntry(const Result<PinGrant>& grant);
 
+  void HandleEarlyRequest(const SipMessage& request, const SipPeer& peer);
   SipMessage HandleSessionRequest(const SipMessage& request, const SipPeer& peer);
   SipMessage CreateAcceptance(const SipMessage& request);
   void AddSessionHeaders(SipMessage& message) const;
@@ -100,7 +102,7 @@ class RoomSession {
   void HandleAck(const SipMessage& ack);
 
   void SendRequest(SipMessage request, std::function<void(const SipMessage&)> on_response);
-  // Answers one challenge, if this side has dialled.
+  // Answers challenges, if this side has dialled.
   void SendAuthorizedRequest(SipMessage request, std::function<void(const SipMessage&)> on_response);
   void SendDirectRequest(SipMessage request, std::function<void(const SipMessage&)> on_response);
   // Returns nothing if requests take the direct path.
@@ -114,7 +116,10 @@ class RoomSession {
   // A transaction keeps the path on which it began.
   void RestartPendingReinvite();
   void HandleReinviteResponse(const SipMessage& response);
-  void HandleReinviteFailure(int status);
+  void HandleReinviteFailure(const SipMessage& response);
+  // For a 2xx of either side to an INVITE or UPDATE.
+  void RestartSessionTimer();
+  void ScheduleRefreshRetry(TimeDelta min_delay);
   void SendInfo(SipMessage request);
   void SendFastUpdate();
 
@@ -158,7 +163,10 @@ class RoomSession {
   std::optional<Timestamp> status_repeat_time_;  // Present after an INFO with a status has failed.
   bool is_superseded_ = false;
   bool has_moved_ = false;
-  Timestamp refresh_time_;
+  Timestamp refresh_time_;              // Of the last INVITE or UPDATE with a final outcome.
+  Timestamp session_timer_start_time_;  // Of the last one that has succeeded.
+  std::optional<Timestamp> refresh_retry_time_;
+  Backoff refresh_backoff_;
   bool has_probed_direct_path_ = false;
   bool has_adopted_flow_ = false;
   bool is_probe_pending_ = false;

@@ -25,12 +25,31 @@ void RoomSession::SendFirstInvite() {
   dial_->SendInvite(media_.CreateFullOffer(), std::move(headers.extra_headers), record_.dialog);
 }
 
+// A 481 or a timeout would end the early dialog (RFC 3261, section 12.2.1.2). Each fork has one, and none has
+// state here: the 2xx repeats its Contact and its answer.
+void RoomSession::HandleEarlyRequest(const SipMessage& request, const SipPeer& peer) {
+  const std::string& method = request.method;
+  if (method == "ACK") return;
+  SipMessage response = CreateSipResponse(request, 200);
+  if (method == "INVITE" || (method == "UPDATE" && request.HasSdp())) {
+    // RFC 3311, section 5.2. Without reliable provisional responses, only the 2xx completes that offer.
+    response = CreateRefusal(request, 491, "the offer of the first INVITE is pending");
+  } else if (method == "UPDATE") {
+    AddSessionHeaders(response);
+  } else if (method == "BYE") {
+    response = CreateRefusal(request, 481, "the dialog is not confirmed");
+  } else if (method != "INFO" && method != "OPTIONS") {
+    response = CreateRefusal(request, 405, "the method is not supported");
+  }
+  context_.endpoint.SendStatelessResponse(response, peer);
+}
+
 void RoomSession::HandleDialAnswer(const OutgoingInvite::Answer& answer) {
   record_.dialog = answer.dialog;
   record_.unsent_ack = answer.ack;
   answer_branch_ = answer.response.branch;
   state_ = State::kEstablished;
-  refresh_time_ = context_.scheduler.GetNow();
+  RestartSessionTimer();
   const SipMessage& response = answer.response;
   media_.AddPeerAddresses({SocketAddress{record_.dialog.next_hop.address.ip}});
   const Status status = dial_->IsStopped()  ? Error{ErrorCode::kConflict, "the call was cancelled"}

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "call/protocol/controller_link.h"
+#include "gateway/sip/dial_attempt.h"
 #include "gateway/sip/dialog_store.h"
 #include "gateway/sip/room_responses.h"
 #include "media/model/composite_time.h"
@@ -171,7 +172,8 @@ void RoomStandby::SendClaim(ParticipantId participant_id, Room& room) {
   context_.messenger.Call(
       claim.controller.id,
       ClaimDialogRequest{room.call_id,
-                         {participant_id, room.term, context_.membership.GetSelf().identity, claim.id}},
+                         {participant_id, room.term, context_.membership.GetSelf().identity, claim.id},
+                         room.copy ? std::optional(room.copy->record.admission.participant) : std::nullopt},
       kControlChannelLifetime,
       guard_.Bind([this, participant_id, find_room, retry_claim](const Result<ClaimOutcome>& outcome) {
         Room* claimed = find_room();
@@ -192,7 +194,8 @@ void RoomStandby::HandleOutcome(ParticipantId participant_id, Room& room, const 
     return claim_timer_.StartNoLaterThan(context_.scheduler.GetNow());
   }
   Room claimed = std::move(rooms_.extract(participant_id).mapped());
-  if (outcome.session_number == 0 && claimed.copy && !claimed.is_released) {
+  // The dialog of a session that was moved continues in the destination.
+  if (outcome.session_number == 0 && !outcome.forwarding && claimed.copy && !claimed.is_released) {
     claimed.copy->record.term = claimed.term;
     SendBye(claimed.copy->record);
   }
@@ -239,8 +242,12 @@ Result<RoomRecord> RoomStandby::CreateRecord(ParticipantId participant_id, Room&
 void RoomStandby::SendBye(RoomRecord& record) const {
   // Another node may have claimed the room since.
   record.dialog.local_sequence_number = (record.term + 2) * kSequenceNumbersPerTerm;
-  context_.endpoint.SendRequest(CreateBye(record.dialog, "this participant is no longer in the call"),
-                                record.dialog.next_hop, [](const SipMessage&) {});
+  SipMessage bye = CreateBye(record.dialog, "this participant is no longer in the call");
+  if (record.dialog.is_caller) {
+    SendCallerRequest(context_, std::move(bye), record.dialog.next_hop, [](const SipMessage&) {});
+  } else {
+    context_.endpoint.SendRequest(std::move(bye), record.dialog.next_hop, [](const SipMessage&) {});
+  }
   for (const NodeIdentity& standby : record.standbys)
     context_.messenger.Send(standby.id, RoomEnded{record.GetId(), record.term});
 }

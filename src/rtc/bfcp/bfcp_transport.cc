@@ -13,7 +13,7 @@ BfcpTransport::BfcpTransport(const Listeners& listeners, Counters& counters)
   listeners.tcp->SetReceiver([this](const SocketAddress& source, std::string_view message) {
     ReceiveMessage(AsBytes(message), {true, source});
   });
-  listeners.tcp->SetCloseHandler([this](const SocketAddress& address) {
+  listeners.tcp->SetCloseHandler([this](const SocketAddress& address, std::string_view /*open_error*/) {
     for (const auto& [ids, receiver] : receivers_) receiver->on_connection_closed(address);
   });
 }

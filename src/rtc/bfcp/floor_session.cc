@@ -76,6 +76,7 @@ FloorSession::FloorSession(Scheduler& scheduler, BfcpTransport& transport, Floor
       state_(state),
       callbacks_(std::move(callbacks)),
       is_continued_(state.request_id != 0),
+      lost_request_id_(IsGranted() ? std::nullopt : std::optional(GetNextRequestId(state.request_id))),
       transaction_id_(static_cast<uint16_t>(scheduler.GenerateRandom())),
       receiver_(transport.AddReceiver(
           state.conference_id, state.user_id,
@@ -114,6 +115,12 @@ void FloorSession::RevokeFloor() {
   SetHolder(Holder::kNobody);
 }
 
+void FloorSession::RevokeLostGrant() {
+  if (!lost_request_id_) return;
+  revoked_request_id_ = std::exchange(lost_request_id_, std::nullopt);
+  notification_timer_.StartAfter({});
+}
+
 // Rooms send no FloorQuery, and still expect a FloorStatus when another presentation starts or ends.
 void FloorSession::SetHolder(Holder holder) {
   if (holder == state_.holder) return;
@@ -135,6 +142,7 @@ void FloorSession::HandleMessage(const BfcpMessage& message, const BfcpPeer& sou
   if (source.is_tcp != client_.peer.is_tcp || !callbacks_.is_serving()) return;
   if (std::exchange(learned_address_, source.address) != source.address && state_.holder == Holder::kOther)
     needs_floor_status_ = true;
+  if (unconfirmed_request_id_) revoked_request_id_ = std::exchange(unconfirmed_request_id_, std::nullopt);
   notification_timer_.StartAfter({});
   if (HandleAcknowledgement(message)) return;
 
@@ -219,6 +227,7 @@ BfcpMessage FloorSession::HandleFloorRequest(const BfcpMessage& request) {
     if (user_id != 0 && user_id != state_.user_id)
       return CreateError(BfcpErrorCode::kUnauthorizedOperation, "BENEFICIARY-ID must be that of a=userid");
   }
+  lost_request_id_.reset();
   if (!IsGranted() && !callbacks_.may_grant())
     return CreateRequestStatus(GetNextRequestId(state_.request_id), BfcpRequestStatus::kDenied);
   // The client no longer relies on the revoked request.
@@ -230,10 +239,13 @@ BfcpMessage FloorSession::HandleFloorRequest(const BfcpMessage& request) {
                              IsGranted() ? BfcpRequestStatus::kGranted : BfcpRequestStatus::kDenied);
 }
 
-// A client has at most one request, and some name an earlier ID or only the floor.
+// RFC 8855, section 13.4. A client has at most one request, and some name only the floor, or the ID zero.
 BfcpMessage FloorSession::HandleFloorRelease(const BfcpMessage& request) {
   const std::vector<uint16_t> ids = request.ListIds(Type::kFloorRequestId);
-  const uint16_t request_id = ids.empty() ? state_.request_id : ids.front();
+  const uint16_t request_id = ids.empty() || ids.front() == 0 ? state_.request_id : ids.front();
+  // After a takeover, the client may have been granted the next request already.
+  if (IsGranted() && request_id != state_.request_id && request_id != GetNextRequestId(state_.request_id))
+    return CreateError(BfcpErrorCode::kUnknownFloorRequestId, "no request with this ID holds the floor");
   if (IsGranted()) SetHolder(Holder::kNobody);
   return CreateRequestStatus(request_id, BfcpRequestStatus::kReleased);
 }
@@ -296,7 +308,8 @@ void FloorSession::SendNotification() {
 // After the last transmission, the next message, change or keep-alive starts a FloorStatus.
 void FloorSession::RetransmitNotification() {
   if (transmission_count_ == kMaxTransmissionCount) {
-    if (notification_->primitive != Primitive::kFloorStatus) revoked_request_id_.reset();
+    if (notification_->primitive != Primitive::kFloorStatus)
+      unconfirmed_request_id_ = std::exchange(revoked_request_id_, std::nullopt);
     needs_floor_status_ = true;
     return notification_.reset();
   }

@@ -56,6 +56,9 @@ class FloorSession {
   // Has no effect while the client holds the floor.
   void SetOtherPresenter(bool is_presenting);
   void RevokeFloor();
+  // For a client that presents without the floor after a takeover: the previous node may have failed before
+  // it had replicated a grant. Has an effect once, and only before the client's first FloorRequest.
+  void RevokeLostGrant();
   bool IsGranted() const { return state_.holder == FloorState::Holder::kClient; }
   bool HasConnection() const { return learned_address_.has_value(); }
 
@@ -98,8 +101,11 @@ class FloorSession {
   // Both stay set until they are acknowledged.
   std::optional<uint16_t> revoked_request_id_;
   bool needs_floor_status_ = false;
+  // A revocation whose transmissions have all failed. The client's next message starts it again.
+  std::optional<uint16_t> unconfirmed_request_id_;
   // The client may have missed a change during a takeover, so the next `SetOtherPresenter` is reported.
   bool is_continued_;
+  std::optional<uint16_t> lost_request_id_;  // See `RevokeLostGrant`.
   std::optional<BfcpMessage> notification_;  // Sent over UDP, and unacknowledged.
   int transmission_count_ = 0;
   uint16_t transaction_id_;

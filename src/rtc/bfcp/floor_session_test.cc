@@ -154,12 +154,36 @@ TEST_F(FloorSessionTest, ConnectsOnlyToAClientThatAcceptsConnections) {
   streams_.receiver({address.ip, 40'000}, AsText(CreateRequest(Primitive::kHello).Encode()));
   world_.RunFor(1s);
   EXPECT_THAT(std::exchange(streams_.messages, {}), ElementsAre("40000 0 12", "40000 0 8"));
-  streams_.close_handler({address.ip, 40'000});
+  streams_.close_handler({address.ip, 40'000}, "");
   EXPECT_FALSE(session_.HasConnection());
 
   session_.SetClient({.peer = {true, {address.ip, 5072}}, .accepts_connection = true});
   world_.RunFor(1s);
   EXPECT_THAT(streams_.messages, ElementsAre("5072 5072 0", "5072 5072 8"));
+}
+
+TEST_F(FloorSessionTest, ReleasesOnlyTheRequestThatItNames) {
+  const auto send_release = [&](uint16_t id) {
+    return Send(CreateRequest(Primitive::kFloorRelease, {BfcpAttribute::FromId(Type::kFloorRequestId, id)}));
+  };
+  Send(CreateFloorRequest());
+  EXPECT_THAT(send_release(1), ElementsAre("4 6"));
+  Send(CreateFloorRequest());
+  for (const uint16_t id : {1, 9999}) EXPECT_THAT(send_release(id), ElementsAre("13 7"));
+  EXPECT_TRUE(session_.IsGranted());
+  EXPECT_THAT(send_release(2), ElementsAre("4 6"));
+  EXPECT_FALSE(session_.IsGranted());
+}
+
+TEST_F(FloorSessionTest, RepeatsARevocationWhenTheClientReturnsFromAnOutage) {
+  session_.Start();
+  Send(CreateFloorRequest());
+  session_.RevokeFloor();
+  Receive(16s);
+  ASSERT_EQ(messages_.back().primitive, Primitive::kFloorStatus);
+  BfcpMessage acknowledgement = CreateRequest(Primitive::kFloorStatusAck);
+  acknowledgement.transaction_id = messages_.back().transaction_id;
+  EXPECT_THAT(Send(acknowledgement), ElementsAre("4 7"));
 }
 
 }  // namespace

@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "rtc/sdp/sdp_document.h"
-
 namespace ronde {
 
 Result<SipPeer> DialPolicy::SelectNextHop(const DialTarget& target,
@@ -24,9 +22,8 @@ Result<SipPeer> DialPolicy::SelectNextHop(const DialTarget& target,
   return *peer;
 }
 
-Status DialPolicy::AuthorizeRequest(SipMessage& request, const SipMessage& response,
-                                    const SocketAddress& peer) const {
-  const std::string_view header = response.status == 407 ? "Proxy-Authorization" : "Authorization";
+Result<DigestParameters> DialPolicy::SelectChallenge(const SipMessage& response,
+                                                     const SocketAddress& peer) const {
   std::string cause = "the response has no digest challenge";
   // The peer lists its preferred algorithm first (RFC 8760, section 2.3).
   for (DigestParameters challenge : response.digests) {
@@ -43,16 +40,8 @@ Status DialPolicy::AuthorizeRequest(SipMessage& request, const SipMessage& respo
                                "neither sip_outbound_proxy nor in sip_trunk_addresses",
                                peer.FormatIp())};
     }
-    if (!request.FindHeader(header).empty() && !EqualsIgnoringCase(challenge["stale"], "true"))
-      return Error{ErrorCode::kPermissionDenied, "the peer has refused sip_dial_username and its password"};
-    std::string answer = CreateDigestResponse(request, challenge, credentials);
-    if (answer.empty()) {
-      cause = "the peer asks for a digest algorithm or qop that is not supported";
-      continue;
-    }
-    std::erase_if(request.extra_headers, [&](const auto& entry) { return entry.first == header; });
-    request.AddHeader(header, std::move(answer));
-    return kOk;
+    if (!CreateDigestResponse({}, challenge, credentials).empty()) return challenge;
+    cause = "the peer asks for a digest algorithm or qop that is not supported";
   }
   return Error{ErrorCode::kPermissionDenied, cause};
 }

@@ -19,9 +19,9 @@ struct DialPolicy {
   // Returns where the INVITE goes. Fails with kPermissionDenied if `destinations` lacks the target, and with
   // kInvalidArgument if `listeners` cannot reach it.
   Result<SipPeer> SelectNextHop(const DialTarget& target, const SipTransport::Listeners& listeners) const;
-  // Adds the answer to the challenge of a 401 or 407 to `request`. Fails if there is no challenge that the
-  // credentials can answer, if `request` had answered it already, or if `peer` is no trunk.
-  Status AuthorizeRequest(SipMessage& request, const SipMessage& response, const SocketAddress& peer) const;
+  // Returns the challenge of a 401 or 407 that the credentials answer. Fails if there is none, or if `peer`
+  // is no trunk.
+  Result<DigestParameters> SelectChallenge(const SipMessage& response, const SocketAddress& peer) const;
 };
 
 }  // namespace ronde

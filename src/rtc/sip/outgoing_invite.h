@@ -1,7 +1,10 @@
 #pragma once
 
+#include <deque>
+
 #include "base/lifetime.h"
-#include "rtc/sip/dial_policy.h"
+#include "rtc/sip/digest_client.h"
+#include "rtc/sip/redirect_target.h"
 #include "rtc/sip/sip_dialog.h"
 #include "rtc/sip/sip_endpoint.h"
 
@@ -41,20 +44,23 @@ class OutgoingInvite {
   void Cancel();
 
  private:
-  void SendToTarget(const DialTarget& target);
+  void SendToTarget(const RedirectTarget& redirect);
   void SendInvite();
   void HandleProvisionalResponse(const SipMessage& response, const SipCancellation& cancellation);
   void HandleResponse(const SipMessage& response);
   void HandleAnswer(SipMessage response);
   // Returns why the redirect is not followed.
-  Status FollowRedirect(const SipMessage& response);
+  Status FollowRedirect(std::string_view uri);
 
   SipEndpoint& endpoint_;
   const DialPolicy& policy_;
   SipMessage invite_;
   const std::string contact_user_;
   const Callbacks callbacks_;
+  const size_t own_header_count_ = invite_.extra_headers.size();
+  DigestClient digest_client_{policy_};
   SipPeer next_hop_;
+  std::deque<SipUri> redirect_uris_;  // Not tried yet, the preferred one first.
   std::vector<std::string> tried_uris_;
   std::string branch_;
   std::map<std::string, std::string> early_sdps_by_tag_;  // Of the current INVITE.

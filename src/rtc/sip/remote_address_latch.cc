@@ -29,6 +29,11 @@ void RemoteAddressLatch::SetSignalledAddress(const SocketAddress& address, Times
   last_receive_time_.reset();
 }
 
+std::optional<SocketAddress> RemoteAddressLatch::FindAlternativeAddress() const {
+  if (address_.ip != signalled_address_.ip || address_.port == signalled_address_.port) return std::nullopt;
+  return signalled_address_;
+}
+
 bool RemoteAddressLatch::CanLatch(const SocketAddress& source, uint32_t ssrc, Trust trust,
                                   Timestamp now) const {
   if (trust == Trust::kNone || (source == previous_address_ && now < previous_address_expiry_time_))

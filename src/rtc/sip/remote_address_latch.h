@@ -24,6 +24,9 @@ class RemoteAddressLatch {
   bool AcceptSource(const SocketAddress& source, uint32_t ssrc, Trust trust, Timestamp now);
   // The port is zero if the address is unknown.
   const SocketAddress& GetAddress() const { return address_; }
+  // Returns the signalled address while the peer sends from another port of that IP address. The peer either
+  // receives there (RFC 3264, section 5.1), or is behind a NAT that has changed only the port.
+  std::optional<SocketAddress> FindAlternativeAddress() const;
 
  private:
   bool CanLatch(const SocketAddress& source, uint32_t ssrc, Trust trust, Timestamp now) const;

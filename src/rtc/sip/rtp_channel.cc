@@ -83,7 +83,7 @@ RtpChannel::~RtpChannel() {
 void RtpChannel::SetTransport(const SipStream& local, const SipStream& remote) {
   if (GetKey(local) != GetKey(local_)) {
     srtp_sender_.reset();
-    if (local.crypto) srtp_sender_.emplace(local.crypto->key, *sockets_.rtp, counters_);
+    if (local.crypto) srtp_sender_.emplace(local.crypto->key, rtp_output_, counters_);
   }
   if (remote.crypto != remote_.crypto) {
     SdesReceiver::Indexes indexes = GetSrtpIndexes();
@@ -189,6 +189,10 @@ void RtpChannel::SetPacingRate(DataRate rate) {
 void RtpChannel::SendRtpPackets(std::span<const OutgoingPacket> packets) {
   const SocketAddress& destination = rtp_latch_.GetAddress();
   if (destination.port == 0 || is_rtp_stopped_ || !options_.may_send()) return;
+  rtp_output_.SendMirrored(FindMirrorAddress(rtp_latch_), [&] { QueueRtpPackets(destination, packets); });
+}
+
+void RtpChannel::QueueRtpPackets(const SocketAddress& destination, std::span<const OutgoingPacket> packets) {
   if (srtp_sender_) return srtp_sender_->SendRtpPackets(destination, packets);
   // Each run of equal-sized packets, with at most one shorter packet after it, is one GSO message.
   while (!packets.empty()) {
@@ -199,9 +203,9 @@ void RtpChannel::SendRtpPackets(std::span<const OutgoingPacket> packets) {
     while (count < max_count && packets[count - 1].GetSize() == segment_size &&
            packets[count].GetSize() <= segment_size)
       ++count;
-    auto output = sockets_.rtp
-                      ->QueueMessage(destination, (count - 1) * segment_size + packets[count - 1].GetSize(),
-                                     segment_size)
+    auto output = rtp_output_
+                      .QueueMessage(destination, (count - 1) * segment_size + packets[count - 1].GetSize(),
+                                    segment_size)
                       .begin();
     for (const OutgoingPacket& packet : packets.first(count)) {
       for (const ByteView part : {packet.header, packet.payload_prefix, packet.payload})
@@ -213,11 +217,14 @@ void RtpChannel::SendRtpPackets(std::span<const OutgoingPacket> packets) {
 
 void RtpChannel::SendRtcpPacket(ByteView packet) {
   const bool is_multiplexed = !sockets_.rtcp || (local_.has_rtcp_mux && remote_.has_rtcp_mux);
-  const SocketAddress& destination = (is_multiplexed ? rtp_latch_ : rtcp_latch_).GetAddress();
-  DatagramSocket& socket = is_multiplexed ? *sockets_.rtp : *sockets_.rtcp;
-  if (destination.port == 0 || !options_.may_send()) return;
-  srtp_sender_ ? srtp_sender_->SendRtcpPacket(socket, destination, packet)
-               : socket.SendDatagram(destination, packet);
+  const RemoteAddressLatch& latch = is_multiplexed ? rtp_latch_ : rtcp_latch_;
+  const SocketAddress& destination = latch.GetAddress();
+  MirroringSocket& socket = is_multiplexed ? rtp_output_ : rtcp_output_;
+  if (destination.port == 0 || !remote_.accepts_rtcp || !options_.may_send()) return;
+  socket.SendMirrored(FindMirrorAddress(latch), [&] {
+    srtp_sender_ ? srtp_sender_->SendRtcpPacket(socket, destination, packet)
+                 : socket.SendDatagram(destination, packet);
+  });
 }
 
 RemoteAddressLatch::Trust RtpChannel::AssessSource(const SocketAddress& source, uint32_t ssrc) const {

@@ -5,6 +5,7 @@
 #include "base/io/timer.h"
 #include "rtc/congestion/path_estimator.h"
 #include "rtc/sip/keyframe_request_aligner.h"
+#include "rtc/sip/mirroring_socket.h"
 #include "rtc/sip/remote_address_latch.h"
 #include "rtc/sip/sdes_receiver.h"
 #include "rtc/sip/sip_sdp.h"
@@ -102,6 +103,11 @@ class RtpChannel : private PacketSink {
  private:
   void SendRtpPackets(std::span<const OutgoingPacket> packets) override;
   void SendRtcpPacket(ByteView packet) override;
+  void QueueRtpPackets(const SocketAddress& destination, std::span<const OutgoingPacket> packets);
+  // Behind a NAT, the signalled port may lead to another room.
+  std::optional<SocketAddress> FindMirrorAddress(const RemoteAddressLatch& latch) const {
+    return remote_.is_behind_nat ? std::nullopt : latch.FindAlternativeAddress();
+  }
   RemoteAddressLatch::Trust AssessSource(const SocketAddress& source, uint32_t ssrc) const;
   void ReceiveDatagram(RemoteAddressLatch& latch, const SocketAddress& source, MutableByteView datagram,
                        Timestamp arrival_time);
@@ -114,6 +120,8 @@ class RtpChannel : private PacketSink {
   Counters& counters_;
   const MediaKind kind_;
   const RtpSockets& sockets_;
+  MirroringSocket rtp_output_{sockets_.rtp};
+  MirroringSocket rtcp_output_{sockets_.rtcp};
   Options options_;
   const RtpSessionCallbacks callbacks_;
   SipStream local_;

@@ -55,15 +55,20 @@ std::string DeriveNonce(const SipMessage& invite, const SocketAddress& source, s
                                                          invite.call_id)));
 }
 
-// The algorithms of RFC 8760, without their session variants. Returns null for another.
+bool IsSessionAlgorithm(std::string_view name) {
+  return EqualsIgnoringCase(name.substr(name.rfind('-') + 1), "sess");
+}
+
+// The algorithms of RFC 8760. Returns null for another.
 const EVP_MD* FindDigestAlgorithm(std::string_view name) {
+  if (IsSessionAlgorithm(name)) name = name.substr(0, name.rfind('-'));
   if (name.empty() || EqualsIgnoringCase(name, "MD5")) return EVP_md5();
   if (EqualsIgnoringCase(name, "SHA-256")) return EVP_sha256();
   return EqualsIgnoringCase(name, "SHA-512-256") ? EVP_sha512_256() : nullptr;
 }
 
-// RFC 7616, section 3.4.1.
-std::string ComputeDigest(const EVP_MD* algorithm, std::string_view method, std::string_view realm,
+// RFC 7616, sections 3.4.1 to 3.4.3.
+std::string ComputeDigest(const EVP_MD* algorithm, const SipMessage& request, std::string_view realm,
                           DigestParameters& digest, std::string_view password) {
   const auto hash = [algorithm](std::string_view text) {
     std::array<uint8_t, EVP_MAX_MD_SIZE> bytes{};
@@ -74,8 +79,12 @@ std::string ComputeDigest(const EVP_MD* algorithm, std::string_view method, std:
   const std::string nonces = digest["qop"].empty() ? digest["nonce"]
                                                    : fmt::format("{}:{}:{}:{}", digest["nonce"], digest["nc"],
                                                                  digest["cnonce"], digest["qop"]);
-  return hash(fmt::format("{}:{}:{}", hash(fmt::format("{}:{}:{}", digest["username"], realm, password)),
-                          nonces, hash(fmt::format("{}:{}", method, digest["uri"]))));
+  std::string secret = hash(fmt::format("{}:{}:{}", digest["username"], realm, password));
+  if (IsSessionAlgorithm(digest["algorithm"]))
+    secret = hash(fmt::format("{}:{}:{}", secret, digest["nonce"], digest["cnonce"]));
+  std::string content = fmt::format("{}:{}", request.method, digest["uri"]);
+  if (digest["qop"] == "auth-int") content += ":" + hash(request.body);
+  return hash(fmt::format("{}:{}:{}", secret, nonces, hash(content)));
 }
 
 std::string QuoteText(std::string_view text) {
@@ -133,7 +142,7 @@ Result<JoinClaims> VerifyDigest(const CallId& call_id, DigestParameters digest, 
   JoinClaims claims = ParseUsername(digest["username"], call_id);
   const auto is_derived_from = [&](std::string_view key) {
     return AreSecretsEqual(boost::to_lower_copy(digest["response"], std::locale::classic()),
-                           ComputeDigest(EVP_md5(), "INVITE", kRealm, digest,
+                           ComputeDigest(EVP_md5(), {.method = "INVITE"}, kRealm, digest,
                                          DerivePassword(claims.call_id, digest["username"], key)));
   };
   const std::vector<std::string>& keys = token_key.GetAcceptedKeys();
@@ -197,24 +206,31 @@ std::string CreateDigestChallenge(const SipMessage& invite, const SocketAddress&
 }
 
 std::string CreateDigestResponse(const SipMessage& request, DigestParameters challenge,
-                                 const SipCredentials& credentials) {
+                                 const SipCredentials& credentials, uint32_t nonce_count) {
   const EVP_MD* algorithm = FindDigestAlgorithm(challenge["algorithm"]);
-  const bool has_qop = !challenge["qop"].empty();
+  std::string qop;
+  for (const std::string_view option : SplitSdpFields(challenge["qop"], ", ")) {
+    if (EqualsIgnoringCase(option, "auth")) qop = "auth";
+    if (EqualsIgnoringCase(option, "auth-int") && qop.empty()) qop = "auth-int";
+  }
+  // A session algorithm needs the cnonce, which is only sent with a qop.
   if (algorithm == nullptr ||
-      (has_qop && std::ranges::count(SplitSdpFields(challenge["qop"], ", "), "auth") == 0))
+      (qop.empty() && (!challenge["qop"].empty() || IsSessionAlgorithm(challenge["algorithm"]))))
     return "";
   DigestParameters digest = {{"username", credentials.username},
                              {"nonce", challenge["nonce"]},
                              {"uri", request.request_uri.text},
-                             {"qop", has_qop ? "auth" : ""},
-                             {"nc", "00000001"},
+                             {"algorithm", challenge["algorithm"]},
+                             {"qop", qop},
+                             {"nc", fmt::format("{:08x}", nonce_count)},
                              {"cnonce", request.from.tag}};
   std::string text = fmt::format(
       R"(Digest username={}, realm={}, nonce={}, uri={}, response="{}")", QuoteText(credentials.username),
       QuoteText(challenge["realm"]), QuoteText(digest["nonce"]), QuoteText(digest["uri"]),
-      ComputeDigest(algorithm, request.method, challenge["realm"], digest, credentials.password));
+      ComputeDigest(algorithm, request, challenge["realm"], digest, credentials.password));
   if (!challenge["algorithm"].empty()) text += ", algorithm=" + challenge["algorithm"];
-  if (has_qop) text += fmt::format(", qop=auth, nc={}, cnonce={}", digest["nc"], QuoteText(digest["cnonce"]));
+  if (!qop.empty())
+    text += fmt::format(", qop={}, nc={}, cnonce={}", qop, digest["nc"], QuoteText(digest["cnonce"]));
   if (challenge.contains("opaque")) text += ", opaque=" + QuoteText(challenge["opaque"]);
   return text;
 }

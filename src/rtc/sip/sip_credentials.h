@@ -40,9 +40,9 @@ std::string CreateDigestChallenge(const SipMessage& invite, const SocketAddress&
                                   std::string_view token_key, WallTime now);
 
 // Returns the value of an Authorization header (RFC 3261, section 22.4), or an empty text if the challenge
-// has an unsupported algorithm or qop.
+// has an unsupported algorithm or qop. `nonce_count` numbers the requests that answer this challenge.
 std::string CreateDigestResponse(const SipMessage& request, DigestParameters challenge,
-                                 const SipCredentials& credentials);
+                                 const SipCredentials& credentials, uint32_t nonce_count = 1);
 
 // Returns the short PIN of sip:*PIN@host, and an empty one for the other addresses of the entry screen:
 // sip:host, sip:*@host and a telephone number with "+". Returns nothing for any other Request-URI.

@@ -2,7 +2,34 @@
 
 #include <fmt/format.h>
 
+#include "rtc/sip/address_scope.h"
+
 namespace ronde {
+namespace {
+
+// Returns where RFC 3261, section 12.2.1.1 sends a request. Names are not resolved.
+std::optional<SipPeer> FindRoutedHop(const SipDialog& dialog) {
+  const SipUri& uri = dialog.routes.empty() ? dialog.remote_target : dialog.routes.front();
+  const SipProtocol protocol = uri.IsSecure() || uri.HasTransport("tls") ? SipProtocol::kTls
+                               : uri.HasTransport("tcp")                 ? SipProtocol::kTcp
+                                                                         : SipProtocol::kUdp;
+  const uint16_t port = uri.port != 0 ? uri.port : GetDefaultPort(protocol);
+  const Result<SocketAddress> address = SocketAddress::FromIp(uri.host, port);
+  return address ? std::optional(SipPeer{protocol, *address, port}) : std::nullopt;
+}
+
+// Keeps an open connection to the same host, and neither starts nor ends the use of TLS.
+void UseRoutedHop(SipDialog& dialog) {
+  const std::optional<SipPeer> hop = FindRoutedHop(dialog);
+  const SipPeer& current = dialog.next_hop;
+  if (!hop || !HaveSameScope(hop->address, current.address) ||
+      (hop->protocol == SipProtocol::kTls) != (current.protocol == SipProtocol::kTls) ||
+      (hop->address.ip == current.address.ip && current.protocol != SipProtocol::kUdp))
+    return;
+  dialog.next_hop = *hop;
+}
+
+}  // namespace
 
 SipDialog SipDialog::CreateForCallee(const SipMessage& invite, const SipPeer& peer, std::string local_tag) {
   SipDialog dialog{.call_id = invite.call_id,
@@ -28,6 +55,7 @@ SipDialog SipDialog::CreateForCaller(const SipMessage& invite, const SipMessage&
                    .is_secure = invite.request_uri.IsSecure(),
                    .is_caller = true};
   dialog.RefreshTarget(response, peer);
+  if (response.contact || !dialog.routes.empty()) UseRoutedHop(dialog);
   return dialog;
 }
 
@@ -62,6 +90,24 @@ SipMessage SipDialog::CreateAck(const SipMessage& invite) const {
 void SipDialog::RefreshTarget(const SipMessage& message, const SipPeer& peer) {
   if (message.contact) remote_target = *message.contact;
   SetNextHop(peer);
+  // A Via header shows that the request has really passed that host.
+  const std::optional<SipPeer> hop = FindRoutedHop(*this);
+  if (message.IsRequest() && hop && hop->address.ip != peer.address.ip &&
+      std::ranges::count(message.via_addresses, hop->address.ip, &SocketAddress::ip) > 0)
+    UseRoutedHop(*this);
+}
+
+void SipDialog::HandleRefreshResponse(const SipMessage& response) {
+  if (!response.contact) return;
+  const SipUri previous = std::exchange(remote_target, *response.contact);
+  if (!routes.empty() || (previous.host == remote_target.host && previous.port == remote_target.port)) return;
+  SetNextHop(SipPeer(next_hop));
+  UseRoutedHop(*this);
+}
+
+bool SipDialog::IsBehindNat(const SocketAddress& media_address) const {
+  const Result<SocketAddress> address = SocketAddress::FromIp(remote_target.host, 0);
+  return address && !IsPublicAddress(*address) && !HaveSameScope(*address, media_address);
 }
 
 void SipDialog::SetNextHop(const SipPeer& peer) {

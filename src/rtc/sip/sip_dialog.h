@@ -17,6 +17,10 @@ struct SipDialog {
   SipMessage CreateAck(const SipMessage& invite) const;
   // Applies the Contact of an INVITE or UPDATE, or of its 2xx, that came from `peer`.
   void RefreshTarget(const SipMessage& message, const SipPeer& peer);
+  // Applies the Contact of the 2xx to a re-INVITE of this side.
+  void HandleRefreshResponse(const SipMessage& response);
+  // Returns true if the Contact is in a private network that does not have `media_address`.
+  bool IsBehindNat(const SocketAddress& media_address) const;
   // Sends later requests on the path of a message that came from `peer`.
   void SetNextHop(const SipPeer& peer);
 
@@ -27,8 +31,8 @@ struct SipDialog {
   uint32_t remote_sequence_number = 0;
   SipUri remote_target;
   std::vector<SipUri> routes;  // Nearest first.
-  // Always at the IP address that the peer's requests came from: the address in a Contact may be private, and
-  // must not direct requests to a third party.
+  // At the IP address that the peer's messages came from, unless that is a proxy that has left the path. The
+  // first route or the Contact then replaces it if `HaveSameScope`: it may be behind a NAT.
   SipPeer next_hop;
   bool is_secure = false;  // The Contact of this side must be a "sips" URI.
   bool is_caller = false;

@@ -2,12 +2,15 @@
 
 #include <fmt/format.h>
 
-#include "rtc/sip/sip_dialog.h"
+#include "rtc/sip/digest_client.h"
 
 namespace ronde {
 namespace {
 
 constexpr size_t kMaxForkCount = 16;
+constexpr size_t kMaxUnfragmentedSize = 1300;  // RFC 3261, section 18.1.1.
+// The first connection may have been closed before the INVITE was written, and the second by a restart.
+constexpr int kMaxDialReconnectCount = 2;
 
 }  // namespace
 
@@ -34,8 +37,11 @@ void SipEndpoint::SendResponse(const SipMessage& response, const SipPeer& peer) 
   const auto entry = server_transactions_.try_emplace(key).first;
   entry->second.peer = peer;
   entry->second.response_port = response.response_port;
+  entry->second.response = response;
   entry->second.timer.emplace(scheduler_, [this, entry] {
-    if (!RetransmitMessage(entry->second)) server_transactions_.erase(entry);
+    if (RetransmitMessage(entry->second)) return;
+    const auto expired = server_transactions_.extract(entry);
+    if (expired.mapped().on_acknowledged) expired.mapped().on_acknowledged();
   });
   // A 2xx travels end to end, so a later hop may be unreliable even if the first is not.
   const bool awaits_ack = response.method == "INVITE" && response.status >= 200;
@@ -47,6 +53,13 @@ void SipEndpoint::SendStatelessResponse(const SipMessage& response, const SipPee
   transport_.SendResponseText(peer, response.response_port, response.ToString());
 }
 
+void SipEndpoint::CallAfterAck(const std::string& call_id, const std::string& from_tag,
+                               uint32_t sequence_number, std::function<void()> callback) {
+  const auto entry = server_transactions_.find({call_id, from_tag, sequence_number, "INVITE"});
+  if (entry == server_transactions_.end() || !entry->second.retransmission_interval) return callback();
+  entry->second.on_acknowledged = std::move(callback);
+}
+
 std::string SipEndpoint::SendRequest(SipMessage request, const SipPeer& peer,
                                      std::function<void(const SipMessage&)> on_response,
                                      ProvisionalCallback on_provisional_response) {
@@ -55,6 +68,15 @@ std::string SipEndpoint::SendRequest(SipMessage request, const SipPeer& peer,
   StartClientTransaction(branch, std::move(request), peer, std::move(on_response),
                          std::move(on_provisional_response));
   return branch;
+}
+
+void SipEndpoint::SendRequestForOtherHost(SipMessage request, const SipPeer& peer,
+                                          const SocketAddress& response_address) {
+  const std::string branch = GenerateBranch();
+  const std::string sent_by = response_address.ToString();
+  request.vias = {fmt::format("SIP/2.0/UDP {};maddr={};branch={}", sent_by,
+                              sent_by.substr(0, sent_by.rfind(':')), branch)};
+  StartClientTransaction(branch, std::move(request), peer, [](const SipMessage&) {}, nullptr);
 }
 
 void SipEndpoint::SendAck(SipMessage ack, const SipPeer& peer, const std::string& invite_branch) {
@@ -93,12 +115,14 @@ void SipEndpoint::StartClientTransaction(const std::string& branch, SipMessage r
   transaction.on_provisional_response = std::move(on_provisional_response);
   transaction.peer = peer;
   transaction.request = std::move(request);
+  transaction.request->branch = branch;
   transaction.on_response = std::move(on_response);
   transaction.timer.emplace(scheduler_, [this, entry] {
     if (RetransmitMessage(entry->second)) return;
     const auto expired = client_transactions_.extract(entry);
     SipMessage timeout = CreateSipResponse(*expired.mapped().request, 408);
     timeout.is_local = true;
+    timeout.warning = expired.mapped().connection_error;
     if (expired.mapped().on_response) expired.mapped().on_response(timeout);
   });
   StartTransmission(transaction, transaction.request->ToString(), peer.protocol == SipProtocol::kUdp);
@@ -108,6 +132,10 @@ bool SipEndpoint::MayRetransmit() const {
   // Covers three retransmissions.
   const Timestamp min_expiry_time =
       scheduler_.GetNow() + kSipTransactionTimeout - kSipMaxRetransmissionInterval;
+  const auto delays_request = [&](const auto& entry) {
+    return entry.second.on_acknowledged && entry.second.expiry_time > min_expiry_time;
+  };
+  if (std::ranges::any_of(server_transactions_, delays_request)) return true;
   return std::ranges::any_of(client_transactions_, [&](const auto& entry) {
     const std::string& method = entry.second.request->method;
     return (method == "BYE" || method == "INVITE" || method == "CANCEL") &&
@@ -120,10 +148,37 @@ void SipEndpoint::HandleRequest(const SipMessage& request, const SipPeer& peer) 
   const auto entry = server_transactions_.find(
       {request.call_id, request.from.tag, request.sequence_number, is_ack ? "INVITE" : request.method});
   if (entry != server_transactions_.end()) {
-    if (!is_ack) return SendText(entry->second);
-    entry->second.retransmission_interval.reset();
+    Transaction& transaction = entry->second;
+    if (!is_ack) return RepeatResponse(transaction, request, peer);
+    // This is the ACK of a merged request's 482.
+    if (transaction.response->IsSuccess() && transaction.response->to.tag != request.to.tag) return;
+    transaction.retransmission_interval.reset();
+    if (transaction.on_acknowledged) std::exchange(transaction.on_acknowledged, nullptr)();
   }
   on_request_(request, peer);
+}
+
+// A request can return on another path: after a proxy's failure, or on a new connection. Its sender or that
+// proxy matches a response by the Via headers (RFC 3261, section 17.1.3).
+void SipEndpoint::RepeatResponse(Transaction& transaction, const SipMessage& request, const SipPeer& peer) {
+  SipMessage& response = *transaction.response;
+  const bool is_in_dialog = !request.to.tag.empty() && request.to.tag == response.to.tag;
+  if (!is_in_dialog && request.branch != response.branch) {
+    // RFC 3261, section 8.2.2.2.
+    SipMessage refusal = CreateSipResponse(request, 482, "merged");
+    refusal.AddWarning("this request has arrived on another path already");
+    return SendStatelessResponse(refusal, peer);
+  }
+  // A response can have SRTP keys. So another host must know its tag, and TLS is kept.
+  if ((is_in_dialog || peer.address.ip == transaction.peer.address.ip) &&
+      (transaction.peer.protocol != SipProtocol::kTls || peer.protocol == SipProtocol::kTls)) {
+    response.vias = request.vias;
+    response.branch = request.branch;
+    transaction.text = response.ToString();
+    transaction.peer = peer;
+    transaction.response_port = request.response_port;
+  }
+  SendText(transaction);
 }
 
 void SipEndpoint::HandleResponse(const SipMessage& response, const SipPeer& peer) {
@@ -135,6 +190,13 @@ void SipEndpoint::HandleResponse(const SipMessage& response, const SipPeer& peer
   }
   Transaction& transaction = entry->second;
   if (transaction.request->method != response.method) return;
+  if (transaction.has_tcp_copy && peer.protocol == SipProtocol::kTcp) {
+    // The peer has the datagram too, and takes the copy for a merged request.
+    if (response.status == 482 && transaction.peer.protocol == SipProtocol::kUdp)
+      return transport_.SendText(peer, CreateAck(transaction, response).ToString());
+    transaction.peer.protocol = SipProtocol::kTcp;
+    transaction.request->vias = {transport_.FormatVia(SipProtocol::kTcp, response.branch)};
+  }
   if (response.status < 200) {
     if (is_invite) HandleProvisionalResponse(transaction, response);
     return;
@@ -171,6 +233,9 @@ void SipEndpoint::HandleProvisionalResponse(Transaction& transaction, const SipM
     transaction.timer->Stop();
     if (transaction.is_cancelled) SendCancel(transaction);
   }
+  if (!response.to.tag.empty())
+    transaction.cancellation->early_dialog =
+        SipDialog::CreateForCaller(*transaction.request, response, transaction.peer);
   transaction.on_provisional_response(response, *transaction.cancellation);
 }
 
@@ -187,20 +252,48 @@ void SipEndpoint::HandleAnswer(Transaction& transaction, const SipMessage& respo
   acks.try_emplace(response.to.tag);
   if (is_first_outcome) return;
   SipDialog dialog = SipDialog::CreateForCaller(*transaction.request, response, transaction.peer);
-  SendAck(dialog.CreateAck(*transaction.request), dialog.next_hop, response.branch);
+  SipMessage ack = dialog.CreateAck(*transaction.request);
+  if (dialog.next_hop.address.ip != transaction.peer.address.ip) RemoveCredentials(ack);
+  SendAck(std::move(ack), dialog.next_hop, response.branch);
   SendRequest(dialog.CreateRequest("BYE"), dialog.next_hop, [](const SipMessage&) {});
 }
 
 // The peer may have lost the connection before the request was written. If not, it absorbs the repetition.
-void SipEndpoint::HandleClosedConnection(const SipPeer& connection) {
+void SipEndpoint::HandleClosedConnection(const SipPeer& connection, std::string_view open_error) {
   for (auto& [branch, transaction] : client_transactions_) {
     // An INVITE that rings has arrived, and a repetition after a proxy's restart would ring again.
     if (!transaction.on_response || transaction.cancellation ||
-        !transaction.peer.MayUseConnection(connection) || std::exchange(transaction.needs_connection, true))
+        !transaction.peer.MayUseConnection(connection))
       continue;
+    // A dial fails (RFC 3261, section 8.1.3.1). The requests of a dialog outlast the restart of a proxy.
+    if (transaction.on_provisional_response &&
+        (!open_error.empty() || transaction.connection_backoff.GetRetryCount() == kMaxDialReconnectCount)) {
+      transaction.connection_error =
+          fmt::format("the {} connection to address={} has failed: {}",
+                      connection.protocol == SipProtocol::kTls ? "TLS" : "TCP", connection.address.ToString(),
+                      open_error.empty() ? "the peer closes it without a response" : open_error);
+      transaction.expiry_time = scheduler_.GetNow();
+      transaction.timer->StartAt(transaction.expiry_time);
+      continue;
+    }
+    if (std::exchange(transaction.needs_connection, true)) continue;
     transaction.timer->StartNoLaterThan(scheduler_.GetNow() +
                                         transaction.connection_backoff.TakeDelay(scheduler_));
   }
+}
+
+// A path may drop the fragments of a large INVITE, so its first retransmission also uses TCP. UDP comes
+// first, because many peers have no TCP port, and some firewalls do not refuse a connection.
+void SipEndpoint::SendTcpCopy(Transaction& transaction) {
+  const SipPeer& peer = transaction.peer;
+  // Behind a NAT, the listening port may lead to another device.
+  if (!transaction.request || transaction.request->method != "INVITE" ||
+      transaction.text.size() <= kMaxUnfragmentedSize || peer.listening_port != peer.address.port ||
+      std::exchange(transaction.has_tcp_copy, true))
+    return;
+  SipMessage request = *transaction.request;
+  request.vias = {transport_.FormatVia(SipProtocol::kTcp, request.branch)};
+  transport_.SendText({SipProtocol::kTcp, peer.address, peer.listening_port}, request.ToString());
 }
 
 void SipEndpoint::SendText(const Transaction& transaction) const {
@@ -223,6 +316,7 @@ bool SipEndpoint::RetransmitMessage(Transaction& transaction) {
   if (std::exchange(transaction.needs_connection, false)) SendText(transaction);
   if (std::optional<TimeDelta>& interval = transaction.retransmission_interval) {
     SendText(transaction);
+    SendTcpCopy(transaction);
     interval = std::min(2 * *interval, kSipMaxRetransmissionInterval);
     transaction.timer->StartNoLaterThan(scheduler_.GetNow() + *interval);
   }

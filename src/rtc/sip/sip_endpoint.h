@@ -6,7 +6,7 @@
 
 #include "base/io/backoff.h"
 #include "base/io/timer.h"
-#include "rtc/sip/sip_transport.h"
+#include "rtc/sip/sip_dialog.h"
 
 namespace ronde {
 
@@ -24,8 +24,10 @@ struct SipCancellation {
   std::string via;
   std::string branch;
   SipPeer peer;
+  // Of the last provisional response. Its BYE ends the call of a callee that has answered meanwhile.
+  std::optional<SipDialog> early_dialog;
 
-  RONDE_SERIALIZE(request, via, branch, peer)
+  RONDE_SERIALIZE(request, via, branch, peer, early_dialog)
 };
 
 // The transaction layer (RFC 3261, section 17): retransmits, absorbs the peer's retransmissions, and
@@ -49,15 +51,22 @@ class SipEndpoint {
   // Keeps no state, so that an unauthenticated peer costs no memory (RFC 3261, section 8.2.7).
   void SendStatelessResponse(const SipMessage& response, const SipPeer& peer);
 
+  // Runs `callback` once the response to that INVITE is acknowledged or has timed out, which can be at once.
+  void CallAfterAck(const std::string& call_id, const std::string& from_tag, uint32_t sequence_number,
+                    std::function<void()> callback);
+
   // Adds the Via header. `on_response` gets the final response, or a 408 after `kSipTransactionTimeout`. An
   // INVITE must carry an offer, because its ACK has no body.
   // An INVITE with `on_provisional_response` starts a dialog. After such a response it has no timeout until
   // it is cancelled. If a proxy forks it and several devices answer, all but the first get a BYE. The
-  // caller acknowledges the first with `SendAck`.
+  // caller acknowledges the first with `SendAck`. It gets the 408 at once if its connection cannot open.
   // Returns the branch.
   std::string SendRequest(SipMessage request, const SipPeer& peer,
                           std::function<void(const SipMessage& response)> on_response,
                           ProvisionalCallback on_provisional_response = nullptr);
+  // Like `SendRequest` over UDP, but the response is to go to `response_address` (RFC 3261, section 18.2.2).
+  void SendRequestForOtherHost(SipMessage request, const SipPeer& peer,
+                               const SocketAddress& response_address);
   // Acknowledges a 2xx. The transaction with `invite_branch` repeats that for each retransmission.
   void SendAck(SipMessage ack, const SipPeer& peer, const std::string& invite_branch = {});
   // Sends a CANCEL once the INVITE has a provisional response, unless it has a final one.
@@ -78,6 +87,9 @@ class SipEndpoint {
     Timestamp expiry_time;
     std::optional<TimeDelta> retransmission_interval;
     std::optional<Timer> timer;
+    // Of a server transaction.
+    std::optional<SipMessage> response;
+    std::function<void()> on_acknowledged;
     // Of a client transaction. The callback is null after the final response.
     std::optional<SipMessage> request;
     std::function<void(const SipMessage&)> on_response;
@@ -87,12 +99,15 @@ class SipEndpoint {
     bool is_cancelled = false;
     // For its 2xx responses. The text is empty until `SendAck`.
     std::map<std::string, std::pair<SipPeer, std::string>> acks_by_tag;
+    bool has_tcp_copy = false;  // See `SendTcpCopy`.
+    std::string connection_error;
     // Its connection has closed since the request was last sent.
     bool needs_connection = false;
     Backoff connection_backoff{{.initial_delay = 50ms, .max_delay = kSipMaxRetransmissionInterval}};
   };
 
   void HandleRequest(const SipMessage& request, const SipPeer& peer);
+  void RepeatResponse(Transaction& transaction, const SipMessage& request, const SipPeer& peer);
   void StartClientTransaction(const std::string& branch, SipMessage request, const SipPeer& peer,
                               std::function<void(const SipMessage&)> on_response,
                               ProvisionalCallback on_provisional_response);
@@ -100,7 +115,8 @@ class SipEndpoint {
   void HandleProvisionalResponse(Transaction& transaction, const SipMessage& response);
   void HandleAnswer(Transaction& transaction, const SipMessage& response);
   void SendCancel(Transaction& transaction);
-  void HandleClosedConnection(const SipPeer& connection);
+  void HandleClosedConnection(const SipPeer& connection, std::string_view open_error);
+  void SendTcpCopy(Transaction& transaction);
   void SendText(const Transaction& transaction) const;
   // Sends `text` and restarts the timer.
   void StartTransmission(Transaction& transaction, std::string text, bool is_repeated);

@@ -34,7 +34,7 @@ class SipConnectionLossTest : public testing::Test {
   }
 
   void CloseConnection(const SocketAddress& address) {
-    streams.close_handler(address);
+    streams.close_handler(address, "");
     world.RunFor(200ms);
   }
 
@@ -72,6 +72,29 @@ TEST_F(SipConnectionLossTest, BacksOffAndTimesOutWhileConnectionsAreRefused) {
   while (world.GetNow() <= deadline) CloseConnection(listening_address);
   EXPECT_THAT(streams.messages.size(), testing::AllOf(testing::Ge(10U), testing::Le(30U)));
   EXPECT_THAT(statuses, testing::ElementsAre(408));
+}
+
+TEST_F(SipConnectionLossTest, RespondsToARequestThatReturnsOnAnotherPath) {
+  SipMessage request{.method = "INVITE",
+                     .request_uri = {"sip:node.example"},
+                     .from = {"sip:room.example", "b"},
+                     .to = {"sip:node.example"},
+                     .call_id = "other",
+                     .sequence_number = 1};
+  const auto format_request = [&](const std::string& branch) {
+    request.vias = {"SIP/2.0/TCP proxy.example;branch=" + branch};
+    return request.ToString();
+  };
+  for (const auto& [to_tag, expected_status] : {std::pair("", 482), {"a", 200}}) {
+    request.to.tag = to_tag;
+    ++request.sequence_number;
+    endpoint.SendResponse(
+        CreateSipResponse(*SipMessage::Parse(format_request("first"), peer.address), 200, "a"), peer);
+    streams.receiver(SocketAddress::FromIpv4(0x0a000003, 5060), format_request("second"));
+    const SipMessage response = *SipMessage::Parse(streams.messages.back(), peer.address);
+    EXPECT_EQ(response.branch, "second");
+    EXPECT_EQ(response.status, expected_status);
+  }
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include <sofia-sip/msg_header.h>
 #include <sofia-sip/sip_header.h>
 #include <sofia-sip/sip_status.h>
+#include <sofia-sip/sip_util.h>
 
 #include <algorithm>
 #include <boost/algorithm/string.hpp>
@@ -128,7 +129,17 @@ std::string ReplaceUnreadableText(std::string_view text, std::string_view unusua
   return copy;
 }
 
+std::vector<SipUri> ReadRedirectUris(su_home_t* home, const sip_contact_t* contact) {
+  std::multimap<unsigned, SipUri, std::greater<>> ranking;
+  for (; contact != nullptr; contact = contact->m_next)
+    ranking.emplace(sip_q_value(contact->m_q), ReadUri(home, contact->m_url));
+  std::vector<SipUri> uris;
+  for (auto& [q_value, uri] : ranking) uris.push_back(std::move(uri));
+  return uris;
+}
+
 void ReadOptionalHeaders(su_home_t* home, const sip_t& sip, SipMessage& message) {
+  if (message.status / 100 == 3) message.redirect_uris = ReadRedirectUris(home, sip.sip_contact);
   if (sip.sip_contact != nullptr) message.contact = ReadUri(home, sip.sip_contact->m_url);
   for (const sip_record_route_t* route = sip.sip_record_route; route != nullptr; route = route->r_next)
     message.record_routes.push_back(ReadUri(home, route->r_url));
@@ -177,6 +188,13 @@ bool SipUri::IsSecure() const { return EqualsIgnoringCase(SplitSdpPair(text, ":"
 bool SipUri::IsLooseRoute() const {
   return std::ranges::any_of(SplitSdpFields(text, ";?"), [](std::string_view field) {
     return EqualsIgnoringCase(SplitSdpPair(field, "=").first, "lr");
+  });
+}
+
+bool SipUri::HasTransport(std::string_view name) const {
+  return std::ranges::any_of(SplitSdpFields(text, ";?"), [name](std::string_view field) {
+    const auto [key, value] = SplitSdpPair(field, "=");
+    return EqualsIgnoringCase(key, "transport") && EqualsIgnoringCase(value, name);
   });
 }
 
@@ -285,6 +303,7 @@ SipMessage CreateSipResponse(const SipMessage& request, int status, std::string_
                       .to = request.to,
                       .call_id = request.call_id,
                       .sequence_number = request.sequence_number,
+                      .branch = request.branch,
                       .response_port = request.response_port};
   if (response.to.tag.empty()) response.to.tag = to_tag;
   if (response.IsSuccess()) response.record_routes = request.record_routes;

@@ -25,8 +25,9 @@ struct SipUri {
   std::string host;
   uint16_t port = 0;  // Zero if absent.
 
-  bool IsSecure() const;      // The scheme is "sips".
-  bool IsLooseRoute() const;  // It has the parameter "lr".
+  bool IsSecure() const;                           // The scheme is "sips".
+  bool IsLooseRoute() const;                       // It has the parameter "lr".
+  bool HasTransport(std::string_view name) const;  // In its parameter "transport".
 
   RONDE_SERIALIZE(text, user, host, port)
 };
@@ -87,7 +88,7 @@ struct SipMessage {
   std::string content_type;  // In lower case, without parameters.
   std::string body;
   bool is_strictly_routed = false;  // Set by `SipDialog::CreateRequest`.
-  bool is_local = false;            // A 408 that stands for a timeout.
+  bool is_local = false;            // A 408 without a response. `warning` may have its cause.
   // When it reached this host over UDP. On a connection, the kernel dates only the latest data, which can
   // belong to another dialog.
   std::optional<Timestamp> arrival_time;
@@ -96,6 +97,7 @@ struct SipMessage {
   std::string branch;
   std::string display_name;                  // Of From, as valid UTF-8 without control characters.
   std::vector<SocketAddress> via_addresses;  // Of each hop, as far as they are IP addresses. Without ports.
+  std::vector<SipUri> redirect_uris;         // The Contacts of a 3xx, by descending q-value.
   std::vector<std::string> required_extensions;
   bool supports_session_timer = false;
   uint32_t min_session_seconds = 0;       // From Min-SE.

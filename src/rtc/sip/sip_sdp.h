@@ -73,6 +73,12 @@ struct SipStream {
   // The same for a stream that is forwarded, in macroblocks. Not written.
   uint32_t max_frame_size = 0;
   uint32_t max_macroblock_rate = 0;
+  // Of audio: the payload rate of Opus, and the duration of a packet. Not written, as are the next two.
+  std::optional<DataRate> max_opus_bitrate;
+  std::optional<TimeDelta> max_packet_duration;
+  bool accepts_rtcp = true;
+  // `rtp_address` may have been corrected by a proxy, which cannot know the port of the NAT.
+  bool is_behind_nat = false;
   std::string label;  // RFC 4574. Written only beside floor control.
 
   bool operator==(const SipStream&) const = default;

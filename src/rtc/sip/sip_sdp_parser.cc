@@ -10,6 +10,7 @@
 #include "rtc/sdp/sdp_attribute_values.h"
 #include "rtc/sdp/session_description.h"
 #include "rtc/sip/sip_sdp.h"
+#include "rtc/sip/sip_sdp_limits.h"
 #include "rtc/sip/sip_sdp_names.h"
 
 namespace ronde {
@@ -187,19 +188,6 @@ Result<SipCrypto> ParseCrypto(const SdpAttributes& attributes) {
   return crypto;
 }
 
-// "b=TIAS" excludes the packet headers (RFC 3890), and endpoints mean the same by "b=AS".
-std::optional<DataRate> ParseBandwidth(const SdpAttributes& attributes) {
-  std::optional<DataRate> rate;
-  for (const std::string_view line : attributes.FindValues("b=")) {
-    const auto [type, value] = SplitSdpPair(line, ":");
-    const auto number = ParseSdpInteger<uint32_t>(value);
-    if (number && EqualsIgnoringCase(type, "TIAS")) return DataRate::FromBitsPerSecond(*number);
-    if (number && (EqualsIgnoringCase(type, "AS") || EqualsIgnoringCase(type, "CT")))
-      rate = DataRate::FromKbps(*number);
-  }
-  return rate;
-}
-
 // "IN <IP4 or IP6> <address>". A host name and the unspecified address give port zero.
 SocketAddress ParseConnection(std::string_view value, uint16_t port) {
   const std::vector<std::string_view> fields = SplitSdpFields(value);
@@ -226,6 +214,9 @@ Status ParseTransport(const SdpMediaSection& section, const SdpAttributes& sessi
   stream.rtcp_address = ParseConnection(rtcp_connection.empty() ? connection : rtcp_connection,
                                         ParseSdpInteger<uint16_t>(rtcp_port).value_or(section.port + 1));
   stream.has_rtcp_mux = attributes.FindValue("rtcp-mux").has_value();
+  stream.accepts_rtcp = AcceptsRtcp(attributes, session_attributes);
+  // Kamailio and OpenSIPS add this when they correct an address.
+  stream.is_behind_nat = attributes.FindValue("oldmediaip") || session_attributes.FindValue("oldmediaip");
   const std::string_view direction =
       FindDirection(attributes).value_or(FindDirection(session_attributes).value_or("sendrecv"));
   stream.is_sending = direction.starts_with("send");
@@ -245,11 +236,13 @@ void ParseVideoLimits(const SdpAttributes& attributes, const SdpAttributes& sess
   SipEncoding& encoding = stream.encoding;
   const uint8_t payload_type = encoding.formats.front().payload.payload_type;
   for (const SipFeedbackType& type : kSipFeedbackTypes)
-    encoding.*type.is_enabled = HasRtcpFeedback(attributes, payload_type, type.name);
-  const H264Parameters limits = *H264Parameters::Parse(table.parameters[payload_type]);
+    encoding.*type.is_enabled = stream.accepts_rtcp && HasRtcpFeedback(attributes, payload_type, type.name);
+  H264Parameters limits = *H264Parameters::Parse(table.parameters[payload_type]);
+  ApplyPictureLimits(attributes, payload_type, limits);
   const VideoFormat rung = SelectLargestRung(limits);
   if (std::ceil(limits.max_frame_rate.value_or(INFINITY)) < rung.frame_rate)
-    warnings.push_back(fmt::format("video has {} frames/s, which exceeds max-fps", rung.frame_rate));
+    warnings.push_back(
+        fmt::format("video has {} frames/s, which exceeds max-fps or a=framerate", rung.frame_rate));
   stream.max_height = rung.height;
   stream.max_frame_size = limits.max_frame_size;
   stream.max_macroblock_rate = limits.max_macroblock_rate;
@@ -327,6 +320,8 @@ Result<SipStream> ParseStream(const SdpMediaSection& section, const SdpAttribute
   if (kind != SipStreamKind::kAudio) {
     ParseVideoLimits(attributes, session_attributes, table, stream, warnings);
   } else {
+    if (const Status status = ApplyAudioLimits(attributes, session_attributes, stream, warnings); !status)
+      return status.GetError();
     ids.audio_level = offered_ids.audio_level;
     stream.telephone_event = FindTelephoneEvent(table, stream.encoding.formats.front().payload.codec);
   }

@@ -37,5 +37,39 @@ TEST(SipSdpTest, PromisesNoVideoBelowTheRateOfTheSmallestRung) {
   }
 }
 
+TEST(SipSdpTest, ReadsThePictureLimitsOfAMediaSection) {
+  for (const auto& [line, expected_height] :
+       {std::pair("a=framerate:29.97", 720),
+        {"a=framerate:25.00", 720},
+        {"a=framerate:15", 270},
+        {"a=imageattr:96 send [x=1280,y=720] recv [x=320,y=180] [x=640,y=360,q=0.6]", 360},
+        {"a=imageattr:* recv [x=[320:16:960],y=[180,540]] send [x=1280,y=720]", 540},
+        {"a=imageattr:96 send [x=320,y=180] recv *", 720},
+        {"a=imageattr:97 recv [x=320,y=180]", 720}}) {
+    const SipDescription description =
+        *ParseOffer(std::string("m=video 4000 RTP/AVP 96\na=rtpmap:96 H264/90000\n") + line);
+    EXPECT_EQ(description.streams[MediaKind::kVideo]->max_height, expected_height) << line;
+  }
+}
+
+TEST(SipSdpTest, NamesTheAudioLimitsThatItCannotKeep) {
+  EXPECT_THAT(ParseOffer("m=audio 4000 RTP/AVP 0\na=maxptime:5\n").GetError().message,
+              HasSubstr("a=maxptime:5"));
+  const SipDescription silent = *ParseOffer("m=audio 4000 RTP/AVP 0\nb=AS:0\n");
+  EXPECT_FALSE(silent.streams[MediaKind::kAudio]->is_receiving);
+  EXPECT_THAT(silent.warnings, testing::ElementsAre(HasSubstr("no audio is sent")));
+  EXPECT_THAT(ParseOffer("m=audio 4000 RTP/AVP 0\nb=AS:41\n")->warnings,
+              testing::ElementsAre(HasSubstr("limit of 41 kbps")));
+  EXPECT_TRUE(ParseOffer("m=audio 4000 RTP/AVP 0\nb=AS:64\n")->warnings.empty());
+}
+
+TEST(SipSdpTest, SendsOpusIfTheAnswersFirstFormatExceedsItsBandwidth) {
+  const SipDescription answer = *ParseSipDescription(
+      "v=0\nc=IN IP4 192.0.2.1\nb=AS:24\nm=audio 4000 RTP/AVP 0 111\na=rtpmap:111 opus/48000/2\n",
+      SdpRole::kAnswer);
+  EXPECT_EQ(answer.streams[MediaKind::kAudio]->encoding.formats.front().payload.codec, Codec::kOpus);
+  EXPECT_EQ(answer.streams[MediaKind::kAudio]->max_opus_bitrate, DataRate::FromKbps(24));
+}
+
 }  // namespace
 }  // namespace ronde

@@ -13,7 +13,7 @@ constexpr std::array<std::string_view, 3> kUriParameters = {"", ";transport=tcp"
 }  // namespace
 
 SipTransport::SipTransport(const Listeners& listeners, Counters& counters, Receiver receiver,
-                           const std::function<void(const SipPeer&)>& on_closed)
+                           const CloseHandler& on_closed)
     : listeners_(listeners), counters_(counters), receiver_(std::move(receiver)) {
   if (listeners.udp != nullptr) {
     listeners.udp->SetReceiver([this](const SocketAddress& source, MutableByteView datagram, Timestamp time) {
@@ -26,7 +26,9 @@ SipTransport::SipTransport(const Listeners& listeners, Counters& counters, Recei
         ReceiveText(text, {protocol, source});
       });
       streams->SetCloseHandler(
-          [on_closed, protocol](const SocketAddress& address) { on_closed({protocol, address}); });
+          [on_closed, protocol](const SocketAddress& address, std::string_view open_error) {
+            on_closed({protocol, address}, open_error);
+          });
     }
   }
 }

@@ -44,9 +44,11 @@ class SipTransport {
     SocketAddress tls_address;
   };
   using Receiver = std::function<void(const SipMessage& message, const SipPeer& peer)>;
+  // As in MessageStreams.
+  using CloseHandler = std::function<void(const SipPeer& connection, std::string_view open_error)>;
 
   SipTransport(const Listeners& listeners, Counters& counters, Receiver receiver,
-               const std::function<void(const SipPeer& connection)>& on_closed);
+               const CloseHandler& on_closed);
   SipTransport(const SipTransport&) = delete;
   SipTransport& operator=(const SipTransport&) = delete;
   ~SipTransport();

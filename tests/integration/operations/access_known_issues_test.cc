@@ -122,10 +122,9 @@ TEST_F(AccessKnownIssueTest, DeletedRecordingStaysDeletedAfterARestoreWithoutIts
 TEST(DialPolicyKnownIssueTest, CalleeBehindTheProxyGetsNoDigest) {
   const SipPeer proxy{SipProtocol::kUdp, SocketAddress::FromIpv4(1, 5060)};
   const DialPolicy policy{.proxy = proxy, .realm = "trunk", .credentials = {"ronde", "secret"}};
-  SipMessage invite{.method = "INVITE", .request_uri = {"sip:room@callee.example.com"}};
   SipMessage relayed_challenge{.status = 401};
   relayed_challenge.digests = {{{"realm", "trunk"}, {"nonce", "1"}}};
-  ExpectKnownIssue("OPEN-26", !policy.AuthorizeRequest(invite, relayed_challenge, proxy.address));
+  ExpectKnownIssue("OPEN-26", !policy.SelectChallenge(relayed_challenge, proxy.address));
 }
 
 using CellKnownIssueTest = CellTest;

@@ -240,7 +240,8 @@ TEST_F(SipDialTest, CrashOfTheDiallingNodeIsUnknownAndAnotherNodeStopsTheRinging
   WaitForState("unknown");
   world_.RunFor(20s);
   ASSERT_EQ(room_.CountRequests("CANCEL"), 1);
-  EXPECT_EQ(room_.requests.back().branch, room_.requests.front().branch);
+  EXPECT_EQ(std::ranges::find(room_.requests, "CANCEL", &SipMessage::method)->branch,
+            room_.requests.front().branch);
   EXPECT_EQ(CountCalls(), 1);
 }
 
@@ -251,8 +252,7 @@ TEST_F(SipDialTest, RoomThatAnswersWhileTheDiallingNodeIsPausedGetsABye) {
   room_.RespondToCall(200);
   WaitForState("unknown");
   cluster_.SetNodePaused(owner, false);
-  EXPECT_TRUE(world_.RunUntil([&] { return room_.CountRequests("BYE") > 0; }, 10s));
-  EXPECT_GT(room_.ack_count, 0);
+  EXPECT_TRUE(world_.RunUntil([&] { return room_.CountRequests("BYE") > 0 && room_.ack_count > 0; }, 10s));
   EXPECT_THAT(ListEvents(), ElementsAre("queued", "dialling", "ringing", "unknown"));
 }
 
@@ -299,6 +299,37 @@ TEST_F(SipDialTest, TakesTheAnswerFromA183OfTheDialogThatIsConfirmed) {
   room_.StartCamera();
   EXPECT_TRUE(WaitForVideo());
   EXPECT_EQ(room_.CountRequests("BYE"), 1);
+}
+
+TEST_F(SipDialTest, AnswersTheRequestsOfAnEarlyDialog) {
+  StartRinging();
+  const SipMessage& invite = room_.requests.front();
+  const SipPeer node{SipProtocol::kUdp, *SocketAddress::FromIp(invite.contact->host, invite.contact->port)};
+  room_.dialog = SipDialog::CreateForCallee(invite, node, "room-tag");
+  const SipMessage response = room_.SendRequest(room_.CreateRequest("UPDATE"));
+  EXPECT_EQ(response.status, 200);
+  EXPECT_TRUE(response.contact);
+  SipMessage offer = room_.CreateRequest("UPDATE");
+  offer.SetBody(kSdpContentType, room_.FormatSdp());
+  EXPECT_EQ(room_.SendRequest(offer).status, 491);
+  for (const auto& [method, expected_status] : {std::pair("INFO", 200), {"OPTIONS", 200}, {"NOTIFY", 405}})
+    EXPECT_EQ(room_.SendRequest(room_.CreateRequest(method)).status, expected_status) << method;
+  room_.dialog.remote.tag = "unknown";
+  EXPECT_EQ(room_.SendRequest(room_.CreateRequest("UPDATE")).status, 481);
+  room_.RespondToCall(200);
+  WaitForState("answered");
+}
+
+TEST_F(SipDialTest, CallerWaitsLongerThanACalleeAfterGlare) {
+  StartRinging();
+  room_.RespondToCall(200, [](SipMessage& response) { response.session_expires = {90, "uac"}; });
+  room_.StartCamera();
+  room_.reinvite_status = 491;
+  ASSERT_TRUE(world_.RunUntil([&] { return room_.CountRequests("INVITE") == 2; }, 50s));
+  world_.RunFor(2100ms);
+  EXPECT_EQ(room_.CountRequests("INVITE"), 2);
+  world_.RunFor(1900ms);
+  EXPECT_EQ(room_.CountRequests("INVITE"), 3);
 }
 
 TEST_F(SipDialTest, DrainEndsADialThatKeepsRinging) {
@@ -387,7 +418,7 @@ TEST_P(SipAnswerFaultTest, AcknowledgedRoomJoinsOrGetsABye) {
   } else {
     EXPECT_EQ(state, "unknown");
     EXPECT_EQ(room_.ack_count > 0, is_pause);
-    EXPECT_EQ(room_.CountRequests("BYE") > 0, is_pause);
+    EXPECT_GT(room_.CountRequests("BYE"), 0);
   }
 }
 

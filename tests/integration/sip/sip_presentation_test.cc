@@ -305,5 +305,25 @@ TEST_F(SipFloorPermissionTest, RevokesAndDeniesTheFloorOfARoomThatMayNotShare) {
   EXPECT_EQ(floor.request_status, kRevoked);
 }
 
+TEST_F(SipPresentationTest, RevokesAGrantThatTheFailedNodeDidNotReplicate) {
+  const Room presenter = DialDualStreamRoom(0);
+  world_.RunFor(1s);
+  // Only the room gets this node's packets from now on.
+  const SocketAddress node = presenter.sip.dialog.next_hop.address;
+  const SocketAddress room = presenter.sip.host.GetAddress(0);
+  world_.GetNetwork().SetDatagramFilter(
+      [&](const SocketAddress& source, const SocketAddress& destination, ByteView) {
+        return source.ip != node.ip || destination.ip == room.ip;
+      });
+  world_.GetMetadataService().SetAvailable(false);
+  presenter.floor.SendRequest(BfcpPrimitive::kFloorRequest);
+  ASSERT_TRUE(world_.RunUntil([&] { return presenter.floor.request_status == kGranted; }, 1s));
+  cluster_.KillNode(0);
+  world_.GetMetadataService().SetAvailable(true);
+  presenter.sip.StartSlides();
+  EXPECT_TRUE(world_.RunUntil([&] { return presenter.floor.request_status == kRevoked; }, 5s));
+  world_.GetNetwork().SetDatagramFilter({});
+}
+
 }  // namespace
 }  // namespace ronde::tools
