@@ -13,25 +13,34 @@ export const PROXY_ADDRESS = `${SITE_IP}:5060`;
 export async function startProxy(site, nodeIds) {
   const { directory } = site.cluster;
   const manual = readFileSync(new URL("../../docs/operate/deployment.md", import.meta.url), "utf8");
-  const configurationFile = join(directory, "kamailio.cfg");
   writeFileSync(
-    configurationFile,
+    join(directory, "dispatcher.list"),
+    nodeIds.map((nodeId) => `1 sip:${site.getSipAddress(nodeId)}\n`).join(""),
+  );
+  await startKamailio(
+    site,
     manual
       .match(/```text\n(listen=udp.*?)```/s)[1]
       .replace("10.0.2.1:5060", PROXY_ADDRESS)
       .replace("/etc/kamailio", directory),
   );
-  writeFileSync(
-    join(directory, "dispatcher.list"),
-    nodeIds.map((nodeId) => `1 sip:${site.getSipAddress(nodeId)}\n`).join(""),
-  );
+  return PROXY_ADDRESS;
+}
+
+/** `configuration` must listen on `PROXY_ADDRESS`. Returns a function that returns the log so far. */
+export async function startKamailio(site, configuration) {
+  const { directory } = site.cluster;
+  const configurationFile = join(directory, "kamailio.cfg");
+  writeFileSync(configurationFile, configuration);
   const proxy = spawn(
     "/usr/sbin/kamailio",
     ["-DD", "-E", "-n", "1", "-Y", directory, "-f", configurationFile],
     {
-      stdio: ["ignore", "ignore", "inherit"],
+      stdio: ["ignore", "ignore", "pipe"],
     },
   );
+  let log = "";
+  proxy.stderr.on("data", (data) => (log += data)).pipe(process.stderr, { end: false });
   site.cluster.browsers.push({
     async close() {
       if (proxy.kill()) await once(proxy, "exit");
@@ -40,5 +49,5 @@ export async function startProxy(site, nodeIds) {
   await waitUntilPasses(() =>
     assert.ok(execFileSync("ss", ["--udp", "--listening", "--numeric"]).includes(`${PROXY_ADDRESS} `)),
   );
-  return PROXY_ADDRESS;
+  return () => log;
 }
