@@ -15,9 +15,13 @@ At first the draining owner then ended the moved call with its BYE after 14 s. I
 After a takeover, the first request from the same IP address and protocol now moves it ([not every one](../regressions/fix_143_second_connection.md)). On real processes, a TCP room without a listening port that sent one INFO between two drains moved in 0.13 s, and before the change not in 16 s.
 `SipDevicesTest.SecondDrainUsesTheFlowOfTheRoomsFirstRequest` has the case with UDP. TLS was not run.
 
-**What remains.** A room that sends no request between the drains. If the first node stays down for the re-INVITE's 32 s, no address that the firewall admits exists. A TCP or TLS connection ends with its process, and only the room can open another.
+**A response to the new owner.** If the new owner's direct OPTIONS request has no response after 250 ms, the drained node sends one whose Via has the new owner as `maddr`. RFC 3261, section 18.2.2 sends the response there, which opens the firewall
+for the retransmission of the direct request. Only a response to that direct request ends the relay, so a room that ignores `maddr` loses nothing. `SipDialogRulesTest.FirewalledRoomSurvivesASecondDrainWhileItsFirstNodeIsDown` failed without it.
+On real processes, baresip behind a stateful firewall kept its video through two drains without a restart, and lost it before the change. It appends one field to `room.relay`.
+
+**What remains.** A room that uses TCP or TLS, ignores `maddr` or is behind a NAT with a port per destination, and sends no request between the drains. If the first node stays down for the re-INVITE's 32 s, no address that the firewall admits exists. A TCP or TLS connection ends with its process, and only the room can open another.
 The standard way to make it do so is a session timer that the room refreshes. That was not built: the first refresh comes after 45 s at the earliest, rooms without RFC 4028 ignore it, and a room ends its call if a refresh times out at a crashed node.
-`FirewalledRoomSurvivesASecondDrainWhileItsFirstNodeIsDown` is expected to fail.
+`KnownIssueTest.FirewalledRoomSurvivesASecondDrainWhileItsFirstNodeIsDown` is expected to fail.
 
 **Tests.** `SipDevicesTest.RoomBehindAFirewallSurvivesRollingRestartsAndACrash` and `KeepsTheFlowThroughAFirewallOpenAndUsesItForABye`. Both failed without the fix.
 `SipLinkTest.DoesNotTakeRandomLossForALimit` and `SipLinkRateTest` took every request for a report of the rung, and now omit OPTIONS.
