@@ -19,7 +19,13 @@ constexpr std::string_view kDemoCallId = "demo";
 constexpr TimeDelta kDemoTokenLifetime = 24h;
 constexpr TimeDelta kExitPollInterval = 500ms;
 
-Status PrintJoinUrls(const LocalCluster& cluster, const LocalClusterOptions& options, WallTime now) {
+Status PrintJoinUrls(LocalCluster& cluster, const LocalClusterOptions& options, WallTime now) {
+  // The nodes of a retired cell do not run.
+  std::vector<int> node_indexes;
+  for (int index = 0; index < options.node_count; ++index) {
+    if (cluster.GetNodeProcessId(index) != 0) node_indexes.push_back(index);
+  }
+  if (node_indexes.empty()) return Error{ErrorCode::kUnavailable, "no node is running"};
   fmt::print("Ready. Open one URL per browser tab to join the call \"{}\". The first is a host:\n",
              kDemoCallId);
   for (const size_t index : {0, 1}) {
@@ -31,15 +37,15 @@ Status PrintJoinUrls(const LocalCluster& cluster, const LocalClusterOptions& opt
     if (index == 0) ApplyRole(Role::kModerator, claims);
     const std::string token = CreateJoinToken(claims, cluster.GetKeys().token_key);
     // With several cells, the second guest is in the last.
-    const size_t node_index =
-        index * (options.cells.size() > 1 ? options.node_count - 1 : 1) % options.node_count;
+    const int node_index =
+        node_indexes[index * (options.cells.size() > 1 ? node_indexes.size() - 1 : 1) % node_indexes.size()];
     const Result<std::string> url = LoadLocalNodeUrl(options.data_directory, node_index);
     if (!url) return url.GetError();
     fmt::print("\n  {}\n", FormatJoinUrl(*url, token));
   }
   fmt::print("\nMore participants: ronde token create --url --call {} --identity NAME\n", kDemoCallId);
   fmt::print("Generated participants: ronde call join --publish-demo\n");
-  SocketAddress sip_address = cluster.GetSipAddresses().front();
+  SocketAddress sip_address = cluster.GetSipAddresses().at(node_indexes.front());
   if (!options.network.ips.empty()) sip_address.ip = options.network.ips.front().ip;
   fmt::print("Room systems: sip:{}*{}@{}\n", kDemoCallId,
              CreateSipPin(CallId(kDemoCallId), now + kDemoTokenLifetime, cluster.GetKeys().token_key),

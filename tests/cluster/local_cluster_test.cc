@@ -219,6 +219,28 @@ TEST_F(LocalClusterTest, CommandsSendTheApiKeyOnlyToATrustedCertificate) {
               HasSubstr("Joined the call"));
 }
 
+TEST_F(LocalClusterTest, StartsWithoutTheNodesOfARetiredCell) {
+  cluster.reset();
+  options.data_directory /= "cells";
+  options.cells = {{"eu", 1}, {"us", 1}};
+  const auto run_command = [&](std::vector<std::string> arguments) {
+    arguments.insert(arguments.end(), {"--data-directory", options.data_directory});
+    return RunCommand(std::move(arguments));
+  };
+  cluster = *LocalCluster::Start(options);
+  run_command({"cell", "drain", "eu-0"});
+  ASSERT_TRUE(WaitUntil([&] {
+    run_command({"cell", "retire", "eu-0"});
+    return run_command({"cell", "list"}).find("retired") != std::string::npos;
+  }));
+  cluster.reset();
+  Result<std::unique_ptr<LocalCluster>> result = LocalCluster::Start(options);
+  ASSERT_TRUE(result) << result.GetError().message;
+  cluster = *std::move(result);
+  EXPECT_EQ(cluster->GetNodeProcessId(0), 0);
+  EXPECT_THAT(run_command({"call", "create", "standup", "--json"}), testing::HasSubstr(R"("cell":"us-0")"));
+}
+
 TEST_F(LocalClusterTest, MigratesEtcdDataThatWasCreatedWithoutTls) {
   options.data_directory /= "earlier";
   int64_t last_incarnation = 0;

@@ -48,14 +48,21 @@ ClaimSweeper::ClaimSweeper(const HomeContext& context, std::function<Task<Status
 
 Task<bool> ClaimSweeper::RunSweeps() {
   std::string logged_problem;
+  // After a restore, other cells keep the participants of a call that the backup lacks until its release.
+  const std::optional<RestoreRecord> restore = context_.membership.GetRestore();
+  bool has_swept = false;
   for (TimeDelta join_delay = kJoinRetryDelay;; join_delay = std::min(2 * join_delay, kMaxJoinRetryDelay)) {
-    const TimeDelta delay = context_.GetSelf().state == CellState::kJoining ? join_delay : kInterval;
+    const bool follows_restore =
+        !has_swept && restore && context_.scheduler.GetWallTime() - restore->time < kInterval;
+    TimeDelta delay = follows_restore ? kMaxJoinRetryDelay : kInterval;
+    if (context_.GetSelf().state == CellState::kJoining) delay = join_delay;
     co_await SleepFor(context_.scheduler, delay);
     if (!context_.membership.IsResponsibleFor(kSweepKey) || context_.GetSelf().state == CellState::kRetired)
       continue;
     const Task<Status> sweep =
         context_.GetSelf().state == CellState::kJoining ? JoinDeployment() : ReleaseClaims();
     const Status status = co_await sweep;
+    has_swept |= status.IsOk();
     const std::string problem = status ? "" : status.GetError().message;
     if (!problem.empty() && problem != logged_problem && join_delay == kMaxJoinRetryDelay) {
       spdlog::warn("event=claim_sweep_failed state={} cause={:?}", GetName(context_.GetSelf().state),

@@ -7,6 +7,7 @@
 #include <csignal>
 #include <deque>
 #include <ranges>
+#include <set>
 #include <thread>
 
 #include "platform/child_process.h"
@@ -115,6 +116,7 @@ class ProcessCluster final : public LocalCluster {
     Status status = StartCellRange(0, 1);
     if (status) status = StartCellRange(1, static_cast<int>(layout_.cells.size()));
     for (int index = 0; status && layout_.HasDirectory() && index < std::ssize(layout_.cells); ++index) {
+      if (retired_cells_.contains(index)) continue;
       const int node_index = layout_.GetFirstNode(index);
       status = WaitForStart(nodes_[node_index], [&] { return HaveCellsJoined(node_index); });
     }
@@ -243,10 +245,29 @@ class ProcessCluster final : public LocalCluster {
       if (status) status = nodes_[index].Start();
     }
     for (const int index : node_indexes) {
-      if (status)
-        status = WaitForStart(nodes_[index], [&] { return ReadFromNode(index, "/readyz").has_value(); });
+      const int cell_index = layout_.GetCellOfNode(index);
+      const auto has_started = [&] { return ReadFromNode(index, "/readyz") || IsCellRetired(cell_index); };
+      if (status) status = WaitForStart(nodes_[index], has_started);
+    }
+    // They never become ready, and a command would take them for the cluster.
+    for (const int index : node_indexes) {
+      if (status && retired_cells_.contains(layout_.GetCellOfNode(index))) nodes_[index].KillAndWait();
     }
     return status;
+  }
+
+  bool IsCellRetired(int cell_index) {
+    if (!layout_.HasDirectory()) return false;
+    if (retired_cells_.contains(cell_index)) return true;
+    const std::optional<std::string> body =
+        ReadFromNode(layout_.GetFirstNode(cell_index), "/v1/cells", kCellListTimeout);
+    if (!body) return false;
+    const boost::json::array cells = boost::json::parse(*body).at("cells").as_array();
+    for (const boost::json::value& cell : cells) {
+      if (cell.at("name").as_string() == layout_.GetCellName(cell_index) && cell.at("state") == "retired")
+        retired_cells_.insert(cell_index);
+    }
+    return retired_cells_.contains(cell_index);
   }
 
   std::optional<std::string> ReadFromNode(int node_index, std::string target,
@@ -384,6 +405,7 @@ class ProcessCluster final : public LocalCluster {
   std::deque<ChildProcess> etcd_members_;
   std::deque<ChildProcess> monitors_;
   std::deque<ChildProcess> nodes_;
+  std::set<int> retired_cells_;
 };
 
 }  // namespace

@@ -59,5 +59,15 @@ TEST_F(CellRestoreRequestTest, RecordingsOfALostCellStopAtTheTakeover) {
   EXPECT_EQ(stop_count, 2);
 }
 
+TEST_F(CellRestoreRequestTest, EndsARemoteSessionOfACallThatTheBackupLacks) {
+  const auto backup = cluster_.GetMetadataService(0).TakeSnapshot();
+  CallId call_id;
+  for (int index = 0; index == 0 || ListHomes(call_id).at(0) != 0; ++index)
+    CreateCall(0, call_id = fmt::format("call-{}", index));
+  const ScriptedParticipant& remote = Join("remote", kUsNode, call_id);
+  RestoreBackup(backup);
+  EXPECT_TRUE(world_.RunUntil([&] { return !remote.is_open; }, 10s));
+}
+
 }  // namespace
 }  // namespace ronde::tools
