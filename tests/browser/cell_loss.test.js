@@ -1,9 +1,10 @@
 import assert from "node:assert/strict";
+import { spawnSync } from "node:child_process";
 import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 
-import { Cluster } from "./cluster.js";
+import { Cluster, RONDE } from "./cluster.js";
 import { SdkClient } from "./sdk_client.js";
 import { waitUntilPasses } from "./wait.js";
 
@@ -71,6 +72,26 @@ test("a recorded call resumes in the partner of its paused cell, with its modera
     const gapMs = await viewer.verifyPictures("sender", startIndex);
     context.diagnostic(`max_picture_gap_ms=${Math.round(gapMs)}`);
     assert.ok(gapMs <= MAX_CELL_RESUME_TIME_MS, `gapMs=${gapMs}`);
+    const serverArguments = [
+      "--server",
+      cluster.getNodeUrl(partnerNode),
+      "--key-file",
+      "ronde-data/keys.toml",
+    ];
+    await waitUntilPasses(() => {
+      assert.match(
+        cluster.runCommand("cell", "list", ...serverArguments),
+        new RegExp(`eu-${homeIndex} +eu +active +no +moved`),
+      );
+      const { stdout } = spawnSync(RONDE, ["cluster", "status", ...serverArguments], {
+        cwd: cluster.directory,
+        encoding: "utf8",
+      });
+      assert.match(
+        stdout,
+        new RegExp(`Directory +reachable[^]*Cell eu-${homeIndex} +no answer, protection moved`),
+      );
+    });
   } finally {
     for (const processId of processIds) process.kill(processId, "SIGCONT");
   }

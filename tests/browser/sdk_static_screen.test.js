@@ -57,7 +57,18 @@ function showScreen(viewer) {
 
 /** A camera with another format than the declared one needs a new connection. */
 async function reconnectWithCamera(client) {
-  await client.evaluate(() => app.publishCamera(180));
+  await client.evaluate(() => {
+    window.previousSession = app.room.client.session;
+    app.publishCamera(180);
+  });
+  await waitUntilPasses(async () =>
+    assert.ok(await client.evaluate(() => app.room.client.session !== window.previousSession)),
+  );
+}
+
+/** Resumes on the same node without a standby connection. */
+async function resumeSession(client) {
+  await client.evaluate(() => app.room.client.reconnect(app.room.client.session.signalling.url));
   await client.waitForEvent("reconnected");
 }
 
@@ -91,13 +102,17 @@ test("a canvas that is drawn once per slide", async (context) => {
   });
 
   await context.test("returns after the viewer's reconnection", async () => {
-    await reconnectWithCamera(viewer);
-    await waitForSlide(viewer, 2);
+    for (const reconnect of [resumeSession, reconnectWithCamera]) {
+      await reconnect(viewer);
+      await waitForSlide(viewer, 2);
+    }
   });
 
   await context.test("reaches a guest after the presenter's reconnection", async () => {
-    await reconnectWithCamera(presenter);
-    await waitForSlide(await SdkClient.join(cluster, 0, "guest", WITHOUT_DEVICES), 2);
+    for (const reconnect of [resumeSession, reconnectWithCamera]) {
+      await reconnect(presenter);
+      await waitForSlide(await SdkClient.join(cluster, 0, reconnect.name, WITHOUT_DEVICES), 2);
+    }
   });
 
   await context.test("is repeated in a hidden tab whose timers do not run", async () => {

@@ -13,6 +13,8 @@ Its probes of a region that is down failed at a similar rate.
 | Open spare WebSockets after the outage, to raise the number of successes | They are delayed too, and load the nodes. |
 | Only ever probe | Something may block the requests but not WebSockets. So a handshake without a probe remains, at intervals of 2 to 30 s. |
 
+**Measured.** The tester's case holds with and without a standby. If the outage drops packets instead, the client opens 16 WebSockets instead of 66, and three later failovers take 0.3 to 1.1 s (two runs) instead of 2.4 to 6.2 s (one run).
+
 **Tests.** The first two of `sdk_outage.test.js`
 
 **Cost.** One more request before the handshake that ends a long outage. The meeting page's policy now allows HTTP requests.

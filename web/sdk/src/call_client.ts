@@ -38,6 +38,8 @@ const REDIRECT_TIMEOUT_MS = 2000;
 // Two rounds of the standbys. A client whose region is down then resumes in the nearest one that answers.
 const ATTEMPTS_PER_REGION_SELECTION = 4;
 const STANDBY_PROBE_TIMEOUT_MS = 1000;
+// For the standby connection of `renewConnection`, which an overloaded node refuses.
+const RENEWAL_TIMEOUT_MS = 4000;
 // A slow node may carry out a join this long after the client has given it up.
 const ABANDONED_JOIN_LIFETIME_MS = 10_000;
 
@@ -89,6 +91,8 @@ interface Session {
   switchState: { state: object; overloaded: boolean };
   /** Its audio outlasts it by AUDIO_OVERLAP_MS. */
   hasAudioOverlap?: boolean;
+  /** Set while a connection with the current layers is being opened to replace this one. */
+  renewalTimer?: number | undefined;
 }
 
 /** Accepts the HTTP or WebSocket URL of a node or a load balancer, with or without the signalling path. */
@@ -166,7 +170,8 @@ export class CallClient {
       startMedia: (media, joined) => this.startMedia(media, joined),
       onReadinessChanged: () => this.updateSwitchTrigger(),
       onTargetReady: () => {
-        if (!this.isReturning) this.session?.signalling.send({ type: "ready" });
+        if (this.session?.renewalTimer !== undefined) this.switchToStandby(true);
+        else if (!this.isReturning) this.session?.signalling.send({ type: "ready" });
         else if (this.session && !this.isReconnecting) this.startHandover(this.session);
       },
       onPong: () => {
@@ -211,7 +216,7 @@ export class CallClient {
     const declared = session?.media.sources.find((source) => source.kind === kind);
     if (!session || !declared) return;
     // Layers are declared once per connection, so a camera with another format needs a new one.
-    if (track && !canSendAs(layers, declared.layers)) return this.reconnect(session.signalling.url);
+    if (track && !canSendAs(layers, declared.layers)) return this.renewConnection(session);
     // The node replays a screen's last picture to new viewers until the source is turned off.
     const isRestarted = kind === "screen" && track !== declared.track;
     if (declared.track && (!track || isRestarted))
@@ -264,7 +269,7 @@ export class CallClient {
       this.regions = new RegionSelector(
         regions.filter((urls) => urls.length > 0),
         (url) => {
-          if (this.isReconnecting || this.handover) return;
+          if (this.isReconnecting || this.handover || this.session?.renewalTimer !== undefined) return;
           this.isReturning = true;
           this.standby.moveTo(url);
         },
@@ -430,6 +435,19 @@ export class CallClient {
       return { resume: { token, generation: ++this.generation, positions: [], standby: true } };
     };
     return this.connect([url], createCredentials, STANDBY_TIMEOUT_MS, undefined, true);
+  }
+
+  /** Opens a standby connection to the session's own node, so that speech continues during its handshakes. */
+  private renewConnection(session: Session): void {
+    if (session.renewalTimer !== undefined || this.isReconnecting) return;
+    const { url } = session.signalling;
+    session.renewalTimer = setTimeout(() => {
+      session.renewalTimer = undefined;
+      this.reconnect(url);
+    }, RENEWAL_TIMEOUT_MS);
+    if (this.handover) return;
+    this.standby.start(true);
+    this.standby.moveTo(url);
   }
 
   private updateSwitchTrigger(): void {
@@ -618,7 +636,8 @@ export class CallClient {
         return this.runOrFail(session, media.setActiveLayers(message.kind, message.active));
       case "reconnect":
         if (!message.handover_url || !this.isUrlAllowed(message.handover_url)) return this.reconnect();
-        // After a failure, the client stays where it is, and the node repeats its offer.
+        // After a failure or during a renewal, the client stays where it is, and the node repeats its offer.
+        if (session.renewalTimer !== undefined) return;
         this.isReturning = false;
         return this.standby.moveTo(message.handover_url);
       case "error":
@@ -651,6 +670,8 @@ export class CallClient {
     if (!this.standby.isReady) this.standby.start(true);
     this.requests.unpause((message) => signalling.send(message));
     this.listener.onRecovered();
+    // A camera's layers may have changed meanwhile.
+    for (const source of this.sources) this.updateSource(source);
   }
 
   private startReconnecting(): void {
@@ -738,6 +759,7 @@ export class CallClient {
     const { session } = this;
     if (!session) return;
     this.session = undefined;
+    clearTimeout(session.renewalTimer);
     session.silenceDetector.stop();
     session.switchTrigger?.stop();
     session.signalling.close();

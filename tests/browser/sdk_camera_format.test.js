@@ -1,0 +1,60 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import { Cluster } from "./cluster.js";
+import { SdkClient } from "./sdk_client.js";
+
+// Runs in the page. Records the state of the newest connection whenever one with a microphone is given up.
+function recordReplacements(isStandbyRefused) {
+  const connections = [];
+  window.replacementStates = [];
+  window.RTCPeerConnection = class extends RTCPeerConnection {
+    constructor(configuration) {
+      super(configuration);
+      connections.push(this);
+    }
+  };
+  const { close, send } = WebSocket.prototype;
+  WebSocket.prototype.send = function (text) {
+    const isStandbyJoin = text.includes('"standby":true');
+    if (isStandbyJoin && isStandbyRefused) return this.onclose();
+    this.hasSession ||= text.includes('"type":"join"') && !isStandbyJoin;
+    send.call(this, text);
+  };
+  WebSocket.prototype.close = function () {
+    if (this.hasSession) window.replacementStates.push(connections.at(-1).connectionState);
+    close.call(this);
+  };
+}
+
+async function startCamera(context, browserName, isStandbyRefused) {
+  const cluster = await Cluster.start(context, ["--ip=10.0.0.2", "--nodes=1"]);
+  const viewer = await SdkClient.join(cluster, 0, "viewer", { cameraHeight: 0, hasMicrophone: false });
+  const speaker = await SdkClient.open(cluster, cluster.getNodeUrl(0), browserName);
+  await speaker.evaluate(recordReplacements, isStandbyRefused);
+  await speaker.join([cluster.createToken("speaker")], { cameraHeight: 0 });
+  await speaker.waitForProtocol("udp");
+  // A busy machine must not decide which of the two paths is taken.
+  if (!isStandbyRefused) {
+    await speaker.evaluate(() => {
+      const { setTimeout } = window;
+      window.setTimeout = (callback, delayMs, ...rest) =>
+        setTimeout(callback, delayMs === 4000 ? 60_000 : delayMs, ...rest);
+    });
+  }
+  await speaker.evaluate(() => app.publishCamera(360));
+  await viewer.waitForPictures("speaker");
+  return speaker;
+}
+
+for (const browserName of ["chromium", "firefox"]) {
+  test(`${browserName} keeps its connection until that for another camera format is connected`, async (context) => {
+    const speaker = await startCamera(context, browserName, false);
+    assert.deepEqual(await speaker.evaluate(() => window.replacementStates), ["connected"]);
+  });
+}
+
+test("a camera with another format starts although the node refuses a second connection", async (context) => {
+  const speaker = await startCamera(context, "chromium", true);
+  await speaker.waitForEvent("reconnected");
+});
