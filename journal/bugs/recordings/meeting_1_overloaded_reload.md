@@ -10,4 +10,9 @@ Found by a model that read its own fix for reloads during an outage of etcd.
 
 **Tests.** `OverloadedReloadTest` and `RefusedJoinsTest`
 
-**Cost.** One message per refused join. A client that gives up prolongs its meeting by the retry time. A caller with a PIN is refused before its call is known, and prolongs nothing.
+**Cost.** One message per refused join. A client that gives up prolongs its meeting by the retry time.
+
+## MEETING-1b: a caller with a PIN
+
+Its refusal was reported without an identity, or not at all. It now has the caller's hash, and a short PIN in the URI is looked up after the refusal, within the limits of the entry screen. That costs etcd the same as an admitted call's lookup.
+`SipOverloadedRedialTest` failed for both kinds of PIN without this. A caller who would key in its PIN is refused before its call is known, and prolongs nothing.

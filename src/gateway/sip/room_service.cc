@@ -204,8 +204,7 @@ std::optional<SipMessage> RoomService::AdmitInvite(const SipMessage& invite, con
   if (const Status status =
           context_.edge.GetOverloadControl().AdmitClient(ClientPriority::kJoin, claims->call_id);
       !status) {
-    if (!dialled_pin)
-      ReportRefusedJoin(context_.edge.GetContext(), claims->call_id, claims->identity, status.GetError());
+    ReportRefusedInvite(invite, peer, *claims, status.GetError());
     return CreateRefusal(invite, status.GetError(), refusal_tag);
   }
 
@@ -226,13 +225,8 @@ std::optional<SipMessage> RoomService::AdmitInvite(const SipMessage& invite, con
   record.admission.cutoff_time = context_.membership.GetCutoffTime();
   // A PIN proves no identity, so its holder must not replace another participant.
   if (claims->identity.empty()) {
-    const SocketAddress& origin = invite.via_addresses.empty() ? peer.address : invite.via_addresses.back();
-    // The callers of a trunk who withhold their numbers all have the same From URI.
-    const std::optional<std::string> caller =
-        FindAssertedCaller(invite, peer.address, context_.network.trunks);
-    const std::string name = caller.value_or(fmt::format("{} {}", GetClientKey(origin), invite.from.uri));
     Participant& participant = record.admission.participant;
-    participant.id = CreatePinParticipantId(participant.id, ComputeCallerHash(name, token_key_));
+    participant.id = CreatePinParticipantId(participant.id, HashCaller(invite, peer));
     participant.identity = FormatPinIdentity(participant.id);
   }
   JoinCredentials credentials;
@@ -245,6 +239,32 @@ std::optional<SipMessage> RoomService::AdmitInvite(const SipMessage& invite, con
   }
   CreateSession(std::move(record))->AcceptInvite(invite, peer, std::move(credentials), std::move(entry));
   return std::nullopt;
+}
+
+uint64_t RoomService::HashCaller(const SipMessage& invite, const SipPeer& peer) const {
+  const SocketAddress& origin = invite.via_addresses.empty() ? peer.address : invite.via_addresses.back();
+  // The callers of a trunk who withhold their numbers all have the same From URI.
+  const std::optional<std::string> caller = FindAssertedCaller(invite, peer.address, context_.network.trunks);
+  return ComputeCallerHash(caller.value_or(fmt::format("{} {}", GetClientKey(origin), invite.from.uri)),
+                           token_key_);
+}
+
+void RoomService::ReportRefusedInvite(const SipMessage& invite, const SipPeer& peer, const JoinClaims& claims,
+                                      const Error& refusal) {
+  const std::string identity = claims.identity.empty()
+                                   ? FormatPinIdentity(CreatePinParticipantId({}, HashCaller(invite, peer)))
+                                   : claims.identity;
+  const std::optional<std::string> short_pin = ReadEntryAddress(invite);
+  if (!short_pin) return ReportRefusedJoin(context_.edge.GetContext(), claims.call_id, identity, refusal);
+  // The lookup has the limits of the entry screen.
+  const std::string caller_key = request_limiter_.GetCallerKey(invite, peer.address);
+  if (short_pin->empty() || short_pin->size() > kMaxShortPinSize || !entry_gate_.AdmitCaller(caller_key))
+    return;
+  entry_gate_.CheckPin(*short_pin, caller_key,
+                       guard_.Bind([this, identity, refusal](const Result<PinGrant>& grant) {
+                         if (grant)
+                           ReportRefusedJoin(context_.edge.GetContext(), grant->call_id, identity, refusal);
+                       }));
 }
 
 RtpLoop& RoomService::SelectRtpLoop() {

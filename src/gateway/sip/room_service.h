@@ -40,6 +40,10 @@ class RoomService {
                                                        bool has_session);
   std::optional<SipMessage> AdmitInvite(const SipMessage& invite, const SipPeer& peer,
                                         std::string_view refusal_tag);
+  uint64_t HashCaller(const SipMessage& invite, const SipPeer& peer) const;
+  // Tells the call's controller, so that the redials of its last participant prolong the meeting.
+  void ReportRefusedInvite(const SipMessage& invite, const SipPeer& peer, const JoinClaims& claims,
+                           const Error& refusal);
   void RelayRequest(NodeId sender, RelaySipRequest relay, std::function<void(Result<SipMessage>)> responder);
   RtpLoop& SelectRtpLoop();
   // Returns null if the dialog has a session already.
