@@ -66,7 +66,9 @@ void AddCellCommand(CLI::App& app) {
   for (const auto& [action, description] :
        {std::pair("drain", "Start no new call in a cell; its calls continue"),
         std::pair("activate", "Undo a drain"),
-        std::pair("retire-lost", "Remove a lost cell whose calls have moved, and give up its recordings"),
+        std::pair(
+            "retire-lost",
+            "Remove a cell whose calls have moved or that never became active, and give up its recordings"),
         std::pair("retire", "Remove a drained cell that has no call, participant or recording, for good")}) {
     const ApiSubcommand command =
         AddApiSubcommand(cell, action, description, std::bind_front(ChangeCell, action));

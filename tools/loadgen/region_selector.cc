@@ -35,7 +35,10 @@ void RegionSelector::SelectRegion(std::function<void()> callback) {
   if (refusing_region_indexes_.size() >= kMaxRefusalCount * regions_.size()) refusing_region_indexes_.clear();
   for (size_t region_index = 0; region_index < regions_.size(); ++region_index) {
     if (refusing_region_indexes_.count(region_index) >= kMaxRefusalCount) continue;
-    for (size_t count = 0; count < kProbesPerRegion; ++count) StartProbe(region_index);
+    const size_t node_count = regions_[region_index].size();
+    const size_t first_index = scheduler_.GenerateRandom() % node_count;
+    for (size_t index = 0; index < kProbesPerRegion; ++index)
+      StartProbe(region_index, (first_index + index * node_count / kProbesPerRegion) % node_count);
   }
 }
 
@@ -46,9 +49,8 @@ void RegionSelector::CancelSelection() {
   failed_probe_indexes_.clear();
 }
 
-void RegionSelector::StartProbe(size_t region_index) {
-  const Nodes nodes = regions_[region_index];
-  const SocketAddress& node = nodes[scheduler_.GenerateRandom() % nodes.size()];
+void RegionSelector::StartProbe(size_t region_index, size_t node_index) {
+  const SocketAddress& node = regions_[region_index][node_index];
   const auto handle_open = [this, region_index, node] {
     if (std::exchange(has_winner_, true)) return;
     region_index_ = region_index;
@@ -59,7 +61,8 @@ void RegionSelector::StartProbe(size_t region_index) {
     failed_probe_indexes_.insert(region_index);
     if (failed_probe_indexes_.count(region_index) >= kProbesPerRegion)
       unavailable_indexes_.insert(region_index);
-    if (!has_winner_ && probes_.size() < kMaxProbesPerRegion * regions_.size()) StartProbe(region_index);
+    if (!has_winner_ && probes_.size() < kMaxProbesPerRegion * regions_.size())
+      StartProbe(region_index, scheduler_.GenerateRandom() % regions_[region_index].size());
   };
   probes_.emplace_back(scheduler_, network_, link_, node, "/v1/signal",
                        EmulatedWebSocket::ConnectCallbacks{handle_open, handle_close});

@@ -11,8 +11,8 @@
 
 namespace ronde::tools {
 
-// Finds a client's nearest region as the SDK does: the first to complete a WebSocket handshake. Two random
-// nodes stand for each region's load balancer.
+// Finds a client's nearest region as the SDK does: the first to complete a WebSocket handshake. It probes
+// two nodes of each region, which are evenly spaced as in `ListRegionUrls`, and so in different cells.
 class RegionSelector {
  public:
   using Nodes = std::span<const SocketAddress>;
@@ -35,7 +35,7 @@ class RegionSelector {
   Nodes GetNodes() const { return regions_[region_index_]; }
 
  private:
-  void StartProbe(size_t region_index);
+  void StartProbe(size_t region_index, size_t node_index);
   void FinishSelection();
   void ProbeUnavailableRegions();
   void CompareRegions(size_t returned_index);

@@ -33,6 +33,18 @@ Task<Result<uint64_t>> ReadSequenceAtHome(const ControllerContext& context, Remo
   co_return co_await responses.Receive();
 }
 
+// A call in a region that has never had a cell refuses its joins itself.
+bool CanGetHome(const CellTable& table, const CallId& call_id) {
+  const std::string_view region = GetRegionOfCall(call_id);
+  bool has_cell = false;
+  for (const CellRecord& cell : table.GetCells()) {
+    if (!region.empty() && cell.region != region) continue;
+    if (cell.state == CellState::kActive || cell.state == CellState::kJoining) return true;
+    has_cell = true;
+  }
+  return !has_cell;
+}
+
 Task<Result<uint64_t>> ReadSequenceOnce(const ControllerContext& context, RemoteCells* remote_cells,
                                         CallId call_id) {
   if (remote_cells == nullptr) co_return co_await ReadLocalSequence(context, call_id);
@@ -62,6 +74,13 @@ Task<Result<uint64_t>> ReadCallSequence(const ControllerContext& context, Remote
   const Timestamp deadline = context.scheduler.GetNow() + kRetryTimeout;
   for (Backoff backoff(kRetryPolicy);;) {
     const Result<uint64_t> sequence = co_await ReadSequenceOnce(context, remote_cells, call_id);
+    if (sequence && *sequence == 0 && remote_cells != nullptr &&
+        !CanGetHome(remote_cells->GetTable(), call_id)) {
+      co_return Error{
+          ErrorCode::kUnavailable,
+          fmt::format("call_id={} is new, and each cell that could be its home is drained", call_id), 1s,
+          "no_cell_available"};
+    }
     if (sequence) co_return sequence;
     if (context.scheduler.GetNow() >= deadline) {
       co_return MakeControlPlaneError(

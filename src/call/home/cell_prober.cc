@@ -22,6 +22,10 @@ bool MayClaimCalls(const CellRecord& cell) {
   return cell.state == CellState::kActive || (cell.state == CellState::kJoining && cell.id == CellId{0});
 }
 
+bool IsOwnJoiningCell(const CellTable& table, CellId cell_id) {
+  return cell_id == table.GetSelf().id && table.GetSelf().state == CellState::kJoining;
+}
+
 std::map<CellId, uint32_t> ListLostTerms(const CellTable& table) {
   std::map<CellId, uint32_t> terms;
   for (const CellRecord& cell : table.GetCells()) {
@@ -84,6 +88,10 @@ Task<Result<HomeProbeResponse>> CellProber::ProbeCell(CellId cell_id, HomeProbe 
   if (!request.claimant) request.lost_terms = ListLostTerms(context_.GetTable());
   Channel<Result<HomeProbeResponse>> responses;
   const auto send_probe = [&](const std::string& key, TimeDelta time) {
+    if (IsOwnJoiningCell(context_.GetTable(), cell_id)) {
+      return context_.messenger.Call(context_.membership.GetSelf().identity.id, request, time,
+                                     responses.CreateCallback());
+    }
     context_.cells.CallCell(cell_id, key, request, context_.GetTimeout(cell_id, time),
                             responses.CreateCallback());
   };

@@ -41,6 +41,9 @@ struct CellProbeResult {
 // A joining cell has calls that the directory lacks. That is harmless only in the first cell, since no other
 // becomes active before it.
 bool MayClaimCalls(const CellRecord& cell);
+// Other nodes of such a cell may lack the setting `cell`, and so the handlers of a deployment. A node then
+// handles its requests to that cell itself.
+bool IsOwnJoiningCell(const CellTable& table, CellId cell_id);
 
 // Sends and answers probes, and remembers which cells fail to answer.
 class CellProber {

@@ -234,7 +234,11 @@ Task<HomeDirectory::Home> HomeDirectory::FindOrCreateHome(CallId call_id, HomeRe
 Task<HomeDirectory::Home> HomeDirectory::SendCommand(CellId cell_id, CallId call_id,
                                                      CommandRequest::Action action) {
   const HomeCommandRequest request{call_id, std::move(action)};
-  const Result<CellId> home = co_await context_.CallCell(cell_id, call_id, request, kCommandServiceTime);
+  const Task<Result<CellId>> command =
+      IsOwnJoiningCell(context_.GetTable(), cell_id)
+          ? ExecuteLocally(call_id, request.action)
+          : context_.CallCell(cell_id, call_id, request, kCommandServiceTime);
+  const Result<CellId> home = co_await command;
   if (home) co_return std::optional(*home);
   co_return home.GetError().cause.empty() ? MakeCellError(context_.GetTable(), cell_id, home.GetError())
                                           : home.GetError();

@@ -5,6 +5,7 @@
 #include "base/io/await_transaction.h"
 #include "cluster/cells/claim_guard.h"
 #include "cluster/cells/directory_protocol.h"
+#include "cluster/membership/membership_keys.h"
 
 // See base/io/task.h for why no temporary is part of a co_await expression.
 namespace ronde {
@@ -159,8 +160,17 @@ Task<Result<bool>> DirectoryGateway::SynchronizeTable() {
   }
   // A rebuilt table lacks a cell that had registered just before the loss.
   if (!is_registered_ || std::ranges::count(table->cells, cell_.name, &CellRecord::name) == 0) {
+    const size_t cell_count = table->cells.size();
     const Result<bool> has_changed = RegisterCell(*table, cell_);
     if (!has_changed) co_return (status_ = has_changed.GetError()).GetError();
+    // The other cells must ask each cell of the table, so one without a node would block them.
+    if (*has_changed && copy->cells.empty() && table->cells.size() > cell_count) {
+      const MetadataTransaction node_read{.reads = {{std::string(kNodePrefix), true, "", 1}}};
+      const Result<MetadataResponse> nodes = co_await AwaitTransaction(cell_store_, node_read);
+      if (!nodes) co_return nodes.GetError();
+      if (nodes->reads.at(0).empty())
+        co_return Error{ErrorCode::kUnavailable, "the cell registers once its first node has started"};
+    }
     if (*has_changed) {
       transaction.conditions.push_back({table_key, GetKeyRevision(table_read->reads[0])});
       transaction.writes.push_back({table_key, CellTableFormat::Encode(*table)});

@@ -1,6 +1,7 @@
 #include "gateway/cell_api/cell_routes.h"
 
 #include "base/io/await_transaction.h"
+#include "call/home/cell_prober.h"
 #include "call/home/claim_sweeper.h"
 #include "call/state/call_keys.h"
 #include "call/tenants/retired_usage.h"
@@ -146,7 +147,7 @@ Response ChangeState(CellRouteContext services, CellState state, ApiRequest requ
   co_return DescribeCell(cell, context.GetTable().GetCells());
 }
 
-// Only a cell whose calls have moved is known to serve none.
+// Only a cell whose calls have moved, or that has never taken one, is known to serve none.
 Response RetireLostCell(const HomeContext& context, ApiRequest request) {
   if (const Status status = request.CheckNoArguments(); !status) co_return status.GetError();
   const CellRecord* row = context.GetTable().FindCell(request.path_parameters.at("name"));
@@ -155,6 +156,7 @@ Response RetireLostCell(const HomeContext& context, ApiRequest request) {
   const std::function<Status(const StoredCellTable&)> check = [&](const StoredCellTable& table) -> Status {
     cell = table.cells[ToInteger(cell.id)];
     if (cell.protection.state == ProtectionState::kMoved) return kOk;
+    if (cell.state == CellState::kJoining && !MayClaimCalls(cell)) return kOk;
     return Error{ErrorCode::kConflict, fmt::format("cell={} has protection={}, so its calls have not moved",
                                                    cell.name, GetName(cell.protection.state))};
   };

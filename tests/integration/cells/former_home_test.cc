@@ -68,5 +68,24 @@ TEST_F(FormerHomeTest, PreviewWithACachedHomeReportsTheRecording) {
   EXPECT_EQ(preview.at("is_complete"), true);
 }
 
+class DrainedRegionTest : public CellTest {};
+
+TEST_F(DrainedRegionTest, RefusesAMoveToACallThatCannotGetAHome) {
+  const ScriptedParticipant& guest = Join("guest", kUsNode, "region-us.class");
+  Join("other", kUsNode, "region-us.running");
+  RequestFrom(kUsNode, "POST", "/v1/cells/us-0/drain");
+  WaitForState("draining", {2});
+  const std::string path = "/v1/calls/region-us.class/participants/guest/move";
+  EXPECT_EQ(GetCause(RequestFrom(kUsNode, "POST", path, R"({"call_id": "region-us.class.breakout-1"})", 503)),
+            "no_cell_available");
+  world_.RunFor(1s);
+  EXPECT_TRUE(guest.IsInCall());
+  EXPECT_EQ(RequestJson("GET", "/v1/calls/region-us.class").at("participant_count"), 1);
+
+  RequestJson("POST", path, R"({"call_id": "region-us.running"})");
+  world_.RunFor(1s);
+  EXPECT_EQ(RequestJson("GET", "/v1/calls/region-us.running").at("participant_count"), 2);
+}
+
 }  // namespace
 }  // namespace ronde::tools

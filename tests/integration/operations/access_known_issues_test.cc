@@ -3,6 +3,7 @@
 #include <boost/json/parse.hpp>
 #include <boost/json/serialize.hpp>
 
+#include "cluster/cells/directory_keys.h"
 #include "rtc/sip/dial_policy.h"
 #include "rtc/sip/sip_sdp.h"
 #include "testing/known_issue.h"
@@ -137,8 +138,11 @@ TEST_F(CellKnownIssueTest, HomeRegionOutlastsTheCallsState) {
   }
   for (int index = 0; index < 5 * kCellCount; ++index) cluster_.GetNodeHost(index).StepWallClock(4h);
   client_host_.StepWallClock(4h);
-  world_.RunFor(5min);
+  // The sweep that finds the expired state comes at any time within its interval.
+  world_.RunUntil([&] { return cluster_.FindDirectoryService()->ReadRange({GetClaimKey("call")}).empty(); },
+                  15min);
   Join("first", kUsNode);
+  world_.RunFor(1s);
   ExpectKnownIssue("OPEN-24", RequestFrom(0, "GET", "/v1/calls/call").at("region") == "eu");
 }
 
