@@ -22,3 +22,7 @@ The checker follows one timeline across a takeover, so the load generator subtra
 
 The new edge waited for the controller's answer, then prepared the receivers for 2.5 round trips, and then asked the controller again: 1.45 s at 300 ms. It now prepares as soon as it has the call's state, and keeps the acceptance.
 That takes 0.8 s at 300 ms if the standby has the state, and 1.16 s if not. `return_to_distant_region.toml` fails without the change.
+
+## Back-to-back meetings
+
+The generator started a second meeting 200 ms after the first one's stop request, and the checker assumed that the stop had ended by then. Between regions, the stop took 970 ms, so the recording rightly had the second meeting. With several regions, the interval is now at least 1.5 s.
