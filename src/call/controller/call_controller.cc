@@ -464,7 +464,8 @@ void CallController::UpdateState() {
   CallState state = state_;
   roster_.FillState(state, settings_.pinned_identities);
   state.ended_ids = ListEndedSessions(state);
-  if (const CallRecord* record = coordinator_.FindRecord()) {
+  const CallRecord* record = coordinator_.FindRecord();
+  if (record != nullptr) {
     state.generation_offset = record->head.generation_offset;
     state.stream_writers = ListStreamWriters(*record);
   }
@@ -499,7 +500,10 @@ void CallController::UpdateState() {
                        std::ranges::none_of(renditions_.ListStatuses(), [](const RenditionStatus& status) {
                          return status.location.has_value();
                        });
-  if (context_.membership.HasLease() && !is_idle) {
+  // The edges of a lost cell's call can report before its head exists, which has the offset of its epochs.
+  const bool are_epochs_known = context_.membership.GetRemoteNodes() == nullptr || has_adopted_state_ ||
+                                (record != nullptr && record->head.sequence != 0);
+  if (context_.membership.HasLease() && !is_idle && are_epochs_known) {
     RenditionDemand demand = ComputeDemand(state);
     state.previous_speaker_rungs = previous_speaker_offer_.ApplyToDemand(demand);
     if (const std::optional<SlotAllowance> allowance = coordinator_.FindSlotAllowance()) {
