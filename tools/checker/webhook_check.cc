@@ -67,6 +67,9 @@ class WebhookCheck {
       if (join != log_.events.end())
         Require(std::ranges::any_of(log_.events, is_leave), *join, "has no leave after a restore");
     }
+    for (const auto& [id, recording] : log_.recordings) {
+      if (WasActiveAtRestore(id, recording)) restored_recording_ids_.push_back(id);
+    }
     is_restored_ = true;
     is_started_ = false;
     open_participants_.clear();
@@ -100,6 +103,12 @@ class WebhookCheck {
     }
     for (const auto& [id, stop_reason] : recording_states_)
       require(!stop_reason.empty() || IsWaitingForMeeting(id), id, "recording.stopped");
+    for (const std::string& id : restored_recording_ids_) {
+      const auto is_stop = [&](const LoggedEvent& event) {
+        return event.type == "recording.stopped" && event.recording_id == id;
+      };
+      require(std::ranges::any_of(log_.events, is_stop), id, "recording.stopped");
+    }
     for (const auto& [id, recording] : log_.recordings)
       require(recording_states_.contains(id) || PredatesRestore(id), id, "recording.started");
     for (const auto& [participant_id, session] : log_.sessions) CheckReturnAfterTimeout(session);
@@ -142,6 +151,15 @@ class WebhookCheck {
     return log_.restore &&
            (recording == log_.recordings.end() || recording->second.start_confirm_time == RunTime::max() ||
             recording->second.start_send_time < log_.restore->return_time);
+  }
+
+  // The event of an earlier stop can be lost with the etcd that was restored.
+  bool WasActiveAtRestore(const std::string& recording_id, const LoggedRecording& recording) {
+    const RunTime time = log_.restore->outage_time;
+    const auto is_connected = [&](const auto& entry) { return IsConnectedUntil(entry.second, time); };
+    return recording.is_stop_requested.IsCertain(false, 0s, time) &&
+           log_.is_ended.IsCertain(false, 0s, time) &&
+           std::ranges::any_of(first_participants_[recording_id], is_connected);
   }
 
   // Such a recording runs for a day.
@@ -394,6 +412,7 @@ class WebhookCheck {
   bool is_started_ = false;
   bool has_participant_ = false;
   bool is_restored_ = false;
+  std::vector<std::string> restored_recording_ids_;
   std::map<std::string, ParticipantId> open_participants_;
   std::set<std::string> joined_identities_;
   std::map<ParticipantId, std::string> leave_reasons_;   // Empty while the session is open.
