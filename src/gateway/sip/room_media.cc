@@ -19,6 +19,11 @@ bool HasOtherAddress(const SipStream& previous, const SipStream& next) {
          previous.rtp_address != next.rtp_address;
 }
 
+bool HasTelephoneEvents(const SipDescription& description) {
+  const std::optional<SipStream>& audio = description.streams[SipStreamKind::kAudio];
+  return audio && audio->telephone_event;
+}
+
 // A peer with another key or address may be another device, or have reset its SRTP contexts. It then assumes
 // a rollover counter of zero (RFC 4568, section 7.1.4), which only a new SSRC has.
 bool MayHaveNewSrtpContext(const SipDescription& previous, const SipDescription& next) {
@@ -159,6 +164,7 @@ Status RoomMedia::Negotiate(SipDescription remote, SdpRole role) {
   } else if (slides_offer_ == SlidesOffer::kPending) {
     slides_offer_ = SlidesOffer::kAnswered;
   }
+  if (HasTelephoneEvents(remote_) != HasTelephoneEvents(remote)) keys_.ResetPath();
   local_ = *std::move(local);
   remote_ = std::move(remote);
   record_.local_sdp = WriteSipDescription(local_, record_.origin);

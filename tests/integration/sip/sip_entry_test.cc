@@ -233,6 +233,19 @@ TEST_F(SipEntryTest, AnAnnouncedMuteSurvivesAPartition) {
   EXPECT_TRUE(!is_announced || std::ranges::count(sources.as_array(), "microphone") == 0);
 }
 
+TEST_F(SipEntryTest, ReadsKeysOnAnotherPathAfterATransfer) {
+  ScriptedRoom& phone = AddRoom();
+  ASSERT_EQ(DialEntry(phone).status, 200);
+  SendKeyEvents(phone, IssuePin() + "#");
+  world_.RunFor(5s);
+  SendKeyRequests(phone, "*6");
+  EXPECT_TRUE(WaitForPrompt(phone, VoicePrompt::kMuted));
+  ASSERT_EQ(phone.SendOffer(CreateSdp()).status, 200);
+  phone.frames.clear();
+  SendKeyTones(phone, "*6");
+  EXPECT_TRUE(WaitForPrompt(phone, VoicePrompt::kUnmuted));
+}
+
 TEST_F(SipEntryTest, AnnouncesAMuteWhileEtcdIsDown) {
   ScriptedRoom& phone = AddRoom();
   ASSERT_EQ(DialEntry(phone, fmt::format("sip:*{}@node", IssuePin())).status, 200);
