@@ -22,7 +22,15 @@ These designs were reasoned, and not built:
 |---|---|
 | Keep only the recording running | It needs the media, so the cell would record people whom the new home has removed, and go on after a confirmed stop. |
 | Let any third cell grant the lease | Each fence would need the consent of all cells, so a second failure anywhere would block the takeover. A deployment of two cells gains nothing. |
-| Let a majority of the partner's monitors grant without their etcd | It helps only if that etcd fails and its hosts do not. Each fence would need their votes, with rules for their restarts. |
 | A longer lease, which outlasts an election of the directory | Each takeover gets as much slower. See [the fence's time](../../decisions/cell_fence_time.md). |
+
+### A fix that is left to try
+
+The proof does not cover a partner whose etcd is down while its monitors answer. Three of nine traced regional seeds were of that kind. Three monitors could then grant the lease without their etcd:
+
+- A monitor votes only if it has written the lease key since its start, and since its last consent to a fence.
+- A fence needs the consent of three monitors that have run, and have not voted, for 2 s. It stays conditional on the lease key's revision from before those consents.
+
+It was neither modelled nor built. A partner's node of 0.3.0 fences without asking, so the monitors must also know that none is left, which needs a new field in the nodes' records. Each takeover would depend on three of the partner's monitors.
 
 The expected failure is `CellTakeoverTest.KnownIssueACellOutlastsItsPartnerAndTheDirectoryAtOnce`.

@@ -37,6 +37,14 @@ constexpr TimeDelta kRequestTimeout = 500ms;
 constexpr TimeDelta kRetryDelay = 50ms;
 // Outlasts the revocation of a failed controller.
 constexpr TimeDelta kControllerTimeout = 3s;
+// The controller lists a participant once its edge has reported it, a round trip after the join's commit.
+constexpr TimeDelta kJoinReportTimeout = 800ms;
+
+// Whether the latest change of the call's presence is a join that its edge may not have reported yet.
+bool HasRecentJoin(const CallHead& head, WallTime now) {
+  return head.meeting_number != 0 && now - head.presence_time < kJoinReportTimeout &&
+         (head.closed_sessions.empty() || head.closed_sessions.back().second < head.presence_time);
+}
 
 bool IsActive(const CallDescription& description) { return description.summary.participant_count > 0; }
 
@@ -129,11 +137,18 @@ Task<Result<typename Request::Response>> CallRoutes::CallController(Request requ
 
 Task<Result<CallDescription>> CallRoutes::DescribeCall(DescribeCallRequest request) {
   if (const Status status = ValidateCallId(request.call_id); !status) co_return status.GetError();
-  Result<std::optional<CallDescription>> description = co_await CallController(request);
-  if (!description) co_return description.GetError();
-  if (*description) co_return std::move(**description);
-  const Result<CallRecord> record = co_await ReadStoredCall(context_, request.call_id);
-  if (!record) co_return record.GetError();
+  Result<CallRecord> record = CallRecord();
+  for (const Timestamp deadline = context_.scheduler.GetNow() + kJoinReportTimeout;;) {
+    Result<std::optional<CallDescription>> description = co_await CallController(request);
+    if (!description) co_return description.GetError();
+    if (*description) co_return std::move(**description);
+    record = co_await ReadStoredCall(context_, request.call_id);
+    if (!record) co_return record.GetError();
+    if (!HasRecentJoin(record->head, context_.scheduler.GetWallTime()) ||
+        context_.scheduler.GetNow() >= deadline)
+      break;
+    co_await SleepFor(context_.scheduler, kRetryDelay);
+  }
   if (!record->settings.expiry_time) {
     co_return Error{ErrorCode::kNotFound,
                     fmt::format("call_id={} has no participants, and was not created", request.call_id)};

@@ -54,6 +54,14 @@ TEST_F(CellLinksTest, CellWithoutControlHostsOutlastsItsPartner) {
   EXPECT_FALSE(world_.RunUntil([&] { return !HasLease(0) || !HasLease(4); }, 8s));
 }
 
+TEST_F(CellLinksTest, ReadsACallRightAfterItsFirstJoinInAnotherRegion) {
+  for (int index = 0; index < 5; ++index) {
+    const CallId call_id = fmt::format("region-eu.call-{}", index);
+    Join("first", kAsiaNode, call_id);
+    EXPECT_EQ(RequestFrom(0, "GET", "/v1/calls/" + call_id).at("participant_count"), 1);
+  }
+}
+
 TEST_F(CellLinksTest, ApiFollowsARouteThatBecomesMuchLonger) {
   const auto set_round_trip = [&](TimeDelta round_trip) {
     SetLinkConditions(0, 2, {.delay = round_trip / 2});
