@@ -6,6 +6,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include "base/auth/key_file_markers.h"
 #include "base/config/toml_reader.h"
 #include "base/tenant.h"
 #include "cli/text_table.h"
@@ -18,6 +19,10 @@ namespace {
 
 using Path = std::filesystem::path;
 
+std::string FormatKeyFile(const ClusterKeys& keys) {
+  return fmt::format("{}\n{}{}\n", kKeyFileStartMarker, FormatClusterKeys(keys), kKeyFileEndMarker);
+}
+
 Result<int> GenerateKeyFile(const Path& path) {
   // Of concurrent commands, only one creates the file.
   if (!FileDescriptor(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600)).IsValid()) {
@@ -25,7 +30,7 @@ Result<int> GenerateKeyFile(const Path& path) {
     return Error(ErrorCode::kConflict,
                  fmt::format("{} exists, and new keys would lock its cluster out", path.native()));
   }
-  const Status status = WriteWholeFile(path, FormatClusterKeys(GenerateClusterKeys()), 0600);
+  const Status status = WriteWholeFile(path, FormatKeyFile(GenerateClusterKeys()), 0600);
   if (status) return 0;
   unlink(path.c_str());
   return status.GetError();
@@ -72,7 +77,7 @@ Result<int> EditKeyFile(const std::string& path, const std::function<Status(Clus
   Result<ClusterKeys> keys = LoadClusterKeys(path);
   if (!keys) return keys.GetError();
   if (const Status status = edit(*keys); !status) return status.GetError();
-  const std::string text = FormatClusterKeys(*keys);
+  const std::string text = FormatKeyFile(*keys);
   if (text.size() > TomlReader::kMaxDocumentSize) {
     return Error{ErrorCode::kResourceExhausted,
                  fmt::format("{} would exceed the limit of {} bytes", path, TomlReader::kMaxDocumentSize)};

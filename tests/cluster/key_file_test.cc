@@ -45,6 +45,17 @@ TEST_F(KeyFileTest, KeepsEachOfConcurrentEdits) {
   EXPECT_THAT(keys.scoped_keys.GetKeysByName(), testing::Each(testing::Key(testing::StartsWith("new-"))));
 }
 
+TEST_F(KeyFileTest, RefusesEachPartialCopy) {
+  StartCommand({"generate-keys", key_file_});
+  WaitForCommands();
+  StartCommand({"add-key", key_file_, "app", "--scope", "metrics"});
+  WaitForCommands();
+  const std::string text = *ReadWholeFile(key_file_);
+  ASSERT_TRUE(ParseClusterKeys(text, "keys.toml"));
+  for (size_t size = 0; size + 1 < text.size(); ++size)
+    EXPECT_FALSE(ParseClusterKeys(text.substr(0, size), "keys.toml")) << size;
+}
+
 TEST_F(KeyFileTest, EditsTheTargetOfASymbolicLinkAndKeepsItsMode) {
   using std::filesystem::perms;
   constexpr perms kMode = perms::owner_read | perms::owner_write | perms::group_read;

@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "base/auth/base64.h"
+#include "base/auth/key_file_markers.h"
 #include "base/bytes.h"
 #include "base/config/toml_reader.h"
 #include "base/crypto/hmac.h"
@@ -171,6 +172,11 @@ std::string FormatClusterKeys(const ClusterKeys& keys) {
 }
 
 Result<ClusterKeys> ParseClusterKeys(std::string_view text, std::string file_name) {
+  if (text.find(kKeyFileStartMarker) != std::string_view::npos &&
+      text.find(kKeyFileEndMarker) == std::string_view::npos) {
+    return Error{ErrorCode::kInvalidArgument,
+                 fmt::format("{} is incomplete: it lacks the line {:?}", file_name, kKeyFileEndMarker)};
+  }
   Result<TomlReader> reader = TomlReader::ParseDocument(text, std::move(file_name));
   if (!reader) return reader.GetError();
   ClusterKeys keys;

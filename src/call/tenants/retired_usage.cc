@@ -124,6 +124,12 @@ Task<Status> CopyAllUsageToDirectory(const HomeContext& context) {
   co_return is_committed ? Status(kOk) : is_committed.GetError();
 }
 
+Task<Status> MarkUsageIncomplete(const HomeContext& context, CellId cell_id) {
+  const MetadataTransaction deletion{.writes = {{GetCompletionKey(cell_id)}}};
+  const Result<bool> is_committed = co_await CommitTransaction(context.directory, deletion);
+  co_return is_committed ? Status(kOk) : is_committed.GetError();
+}
+
 Task<Result<RetiredUsage>> ReadRetiredUsage(const HomeContext& context, std::string tenant,
                                             std::vector<CellRecord> cells) {
   std::vector<Task<Result<MetadataResponse>>> reads;

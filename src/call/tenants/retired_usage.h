@@ -20,6 +20,9 @@ Task<Status> CopyFinalUsageToDirectory(const HomeContext& context);
 // For a cell without calls, before it is retired.
 Task<Status> CopyAllUsageToDirectory(const HomeContext& context);
 
+// For a lost cell, whose earlier retirement may have been refused after `CopyAllUsageToDirectory`.
+Task<Status> MarkUsageIncomplete(const HomeContext& context, CellId cell_id);
+
 struct RetiredUsage {
   DailyUsage days;
   // The names of the cells that were lost, or whose copy the directory has lost.

@@ -79,7 +79,9 @@ Task<Result<uint64_t>> CheckEmptiness(CellRouteContext services) {
   if (!response->reads.at(1).empty())
     co_return refuse("is still the home of call_id=" +
                      response->reads[1][0].key.substr(kCallHeadPrefix.size()));
-  if (!response->reads.at(2).empty()) co_return refuse("still has webhook events to deliver");
+  if (!response->reads.at(2).empty())
+    co_return refuse(
+        "still has webhook events to deliver: repair the receiver, or configure another webhook_url");
   // They belong to calls of other cells.
   std::vector<NodeId> node_ids;
   std::ranges::transform(context.membership.GetLiveNodes(), std::back_inserter(node_ids), GetNodeId);
@@ -160,7 +162,8 @@ Response RetireLostCell(const HomeContext& context, ApiRequest request) {
     return Error{ErrorCode::kConflict, fmt::format("cell={} has protection={}, so its calls have not moved",
                                                    cell.name, GetName(cell.protection.state))};
   };
-  const Status status = co_await SetCellState(context.directory, cell.id, CellState::kRetired, check);
+  Status status = co_await SetCellState(context.directory, cell.id, CellState::kRetired, check);
+  if (status && cell.protection.IsLost()) status = co_await MarkUsageIncomplete(context, cell.id);
   if (!status) co_return status.GetError();
   cell.state = CellState::kRetired;
   co_return DescribeCell(cell, context.GetTable().GetCells());

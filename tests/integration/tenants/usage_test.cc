@@ -393,6 +393,18 @@ TEST_F(CellUsageTest, KeepsTheEndedCallsOfACellThatNeverReturnsAndNamesIt) {
   EXPECT_THAT(usage.at("lost_cells").as_array(), testing::ElementsAre(json::value(GetCellName(home))));
 }
 
+TEST_F(CellUsageTest, NamesALostCellWhoseRetirementWasOnceRefused) {
+  for (const int cell_index : {0, 1}) ASSERT_TRUE(WaitForProtection(cell_index, ProtectionState::kProtected));
+  RequestFrom(kUsNode, "POST", "/v1/cells/eu-0/retire", "", 409);
+  cluster_.KillCell(0);
+  ASSERT_TRUE(WaitForProtection(0, ProtectionState::kMoved));
+  RequestJson("POST", "/v1/cells/eu-0/retire-lost");
+  cluster_.RestartCell(0);
+  ASSERT_TRUE(WaitForProtection(0, ProtectionState::kNone));
+  world_.RunFor(3s);
+  EXPECT_THAT(GetUsage().at("lost_cells").as_array(), testing::ElementsAre(json::value("eu-0")));
+}
+
 TEST_F(CellUsageTest, CountsACallOfARestoredBackupNoLongerThanItLasted) {
   for (const int cell_index : {0, 1}) ASSERT_TRUE(WaitForProtection(cell_index, ProtectionState::kProtected));
   world_.RunFor(2s);
