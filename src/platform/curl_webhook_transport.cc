@@ -12,13 +12,22 @@ constexpr long kMaxIdleConnectionCount = 256;
 using ResponseCode = long;
 // NOLINTEND(google-runtime-int)
 constexpr int kMaxPollMilliseconds = 10'000;
+// A body is read only so that its connection can be reused.
+constexpr std::chrono::milliseconds kBodyTimeout = 100ms;
 
 size_t DiscardBody(char*, size_t size, size_t count, void*) { return size * count; }
 
-Status GetOutcome(CURL* handle, CURLcode result) {
-  if (result != CURLE_OK) return Error{ErrorCode::kUnavailable, curl_easy_strerror(result)};
+// Returns zero until the response's final status has arrived.
+ResponseCode GetFinalStatus(CURL* handle) {
   ResponseCode status = 0;
   curl_easy_getinfo(handle, CURLINFO_RESPONSE_CODE, &status);
+  return status >= 200 ? status : 0;
+}
+
+// The status decides, whatever happens to the body.
+Status GetOutcome(CURL* handle, CURLcode result) {
+  const ResponseCode status = GetFinalStatus(handle);
+  if (status == 0 && result != CURLE_OK) return Error{ErrorCode::kUnavailable, curl_easy_strerror(result)};
   if (status / 100 == 2) return kOk;
   return Error{ErrorCode::kUnavailable, fmt::format("the receiver answered with HTTP status {}", status)};
 }
@@ -32,6 +41,7 @@ struct CurlWebhookTransport::Transfer {
   WebhookRequest request;
   std::unique_ptr<curl_slist, void (*)(curl_slist*)> headers{nullptr, curl_slist_free_all};
   std::unique_ptr<CURL, void (*)(CURL*)> handle{nullptr, curl_easy_cleanup};
+  std::optional<std::chrono::steady_clock::time_point> body_deadline;
 };
 
 CURL* CurlWebhookTransport::Transfer::CreateHandle() {
@@ -88,6 +98,12 @@ void CurlWebhookTransport::PostJson(WebhookRequest request, std::function<void(S
 
 void CurlWebhookTransport::RunTransfers() {
   std::map<CURL*, std::shared_ptr<Transfer>> transfers;
+  const auto end_transfer = [&](CURL* handle, CURLcode result) {
+    loop_.PostTask(
+        std::bind_front(finish_transfer_, transfers.at(handle)->number, GetOutcome(handle, result)));
+    curl_multi_remove_handle(multi_handle_, handle);
+    transfers.erase(handle);
+  };
   while (!is_stopping_) {
     std::vector<std::shared_ptr<Transfer>> new_transfers;
     {
@@ -101,14 +117,18 @@ void CurlWebhookTransport::RunTransfers() {
     }
     int count = 0;
     curl_multi_perform(multi_handle_, &count);
-    while (const CURLMsg* message = curl_multi_info_read(multi_handle_, &count)) {
-      CURL* handle = message->easy_handle;
-      loop_.PostTask(std::bind_front(finish_transfer_, transfers.at(handle)->number,
-                                     GetOutcome(handle, message->data.result)));
-      curl_multi_remove_handle(multi_handle_, handle);
-      transfers.erase(handle);
+    while (const CURLMsg* message = curl_multi_info_read(multi_handle_, &count))
+      end_transfer(message->easy_handle, message->data.result);
+    int timeout_ms = kMaxPollMilliseconds;
+    const auto now = std::chrono::steady_clock::now();
+    for (auto entry = transfers.begin(); entry != transfers.end();) {
+      const auto& [handle, transfer] = *entry++;
+      if (GetFinalStatus(handle) == 0) continue;
+      if (!transfer->body_deadline) transfer->body_deadline = now + kBodyTimeout;
+      timeout_ms = kBodyTimeout.count();
+      if (now >= *transfer->body_deadline) end_transfer(handle, CURLE_OPERATION_TIMEDOUT);
     }
-    curl_multi_poll(multi_handle_, nullptr, 0, kMaxPollMilliseconds, nullptr);
+    curl_multi_poll(multi_handle_, nullptr, 0, timeout_ms, nullptr);
   }
   for (const auto& [handle, transfer] : transfers) curl_multi_remove_handle(multi_handle_, handle);
 }

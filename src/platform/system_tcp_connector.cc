@@ -10,6 +10,7 @@
 #include <map>
 #include <mutex>
 
+#include "platform/address_dialer.h"
 #include "platform/network_stream.h"
 #include "platform/network_thread.h"
 
@@ -67,6 +68,8 @@ namespace {
 constexpr TimeDelta kLingerTimeout = 1s;
 // The kernel would take megabytes, and so hide a slow receiver from `GetQueuedSize`.
 constexpr int kMaxUnsentKernelSize = 64 << 10;
+// At a low bitrate, that queue takes minutes to fill, so the kernel must report the stall.
+constexpr TimeDelta kAcknowledgementTimeout = 10s;
 
 // Used on the network thread, except for the public fields. Its pending operations own it. Each completion
 // handler starts the next operation, which is no recursion.
@@ -86,12 +89,14 @@ class Socket : public std::enable_shared_from_this<Socket> {
                [self = shared_from_this(), operation = std::move(operation)] { operation(*self); });
   }
 
-  void Connect(const ErrorValue& error, const tcp::resolver::results_type& addresses) {
+  void Connect(const AddressDialer& dialer, const ErrorValue& error,
+               const tcp::resolver::results_type& addresses) {
     if (error || is_closed_) return Fail("lookup of", error);
-    stream_.next_layer().async_connect(
-        addresses, [self = shared_from_this()](const ErrorValue& connect_error, const tcp::endpoint&) {
-          self->HandleConnect(connect_error);
-        });
+    attempts_ = dialer.Connect(stream_.get_executor(), {addresses.begin(), addresses.end()},
+                               [this](const ErrorValue& connect_error, tcp::socket socket) {
+                                 stream_.next_layer().socket() = std::move(socket);
+                                 HandleConnect(connect_error);
+                               });
   }
 
   void QueueData(Bytes data) {
@@ -109,6 +114,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
 
   void Reset() {
     is_closed_ = true;
+    attempts_.reset();
     SetOption(SOL_SOCKET, SO_LINGER, linger{1, 0});
     stream_.next_layer().close();
   }
@@ -126,6 +132,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
     if (error || is_closed_) return Fail("connection to", error);
     SetOption(IPPROTO_TCP, TCP_NODELAY, 1);
     SetOption(IPPROTO_TCP, TCP_NOTSENT_LOWAT, kMaxUnsentKernelSize);
+    SetOption(IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<unsigned>(kAcknowledgementTimeout / 1ms));
     if (!server_.uses_tls) return HandleOpen({});
     stream_.ConnectTls(*tls_.context, server_.host,
                        [self = shared_from_this()](const ErrorValue& error) { self->HandleOpen(error); });
@@ -180,6 +187,9 @@ class Socket : public std::enable_shared_from_this<Socket> {
     Reset();
     Error error = MakeNetworkError(operation, fmt::format("{} port {}", server_.host, server_.port), cause);
     if (cause == asio::error::eof) error.message = fmt::format("{} has closed the connection", server_.host);
+    if (cause == asio::error::timed_out && is_open_)
+      error.message =
+          fmt::format("{} has taken no data for {} s", server_.host, kAcknowledgementTimeout / 1s);
     loop_.PostTask([weak_callbacks = callbacks_, error = std::move(error)] {
       if (const auto callbacks = weak_callbacks.lock()) callbacks->on_closed(error);
     });
@@ -190,6 +200,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
   const TcpServer server_;
   const std::weak_ptr<TcpConnection::Callbacks> callbacks_;  // Locked on the loop's thread only.
   NetworkStream stream_;
+  std::shared_ptr<void> attempts_;
   asio::steady_timer linger_timer_;
   std::deque<Bytes> queue_;
   size_t written_size_ = 0;  // Of the first entry of `queue_`.
@@ -202,12 +213,12 @@ class Socket : public std::enable_shared_from_this<Socket> {
 
 class SystemTcpConnection final : public TcpConnection {
  public:
-  SystemTcpConnection(EventLoop& loop, const TlsClient& tls, HostResolver& resolver, const TcpServer& server,
-                      Callbacks callbacks)
+  SystemTcpConnection(EventLoop& loop, const TlsClient& tls, HostResolver& resolver,
+                      const AddressDialer& dialer, const TcpServer& server, Callbacks callbacks)
       : callbacks_(std::make_shared<Callbacks>(std::move(callbacks))),
         socket_(std::make_shared<Socket>(loop, tls, server, callbacks_)) {
-    resolver.ResolveHost(server, [weak_socket = std::weak_ptr(socket_)](const auto&... results) {
-      if (const auto socket = weak_socket.lock()) socket->Connect(results...);
+    resolver.ResolveHost(server, [dialer, weak_socket = std::weak_ptr(socket_)](const auto&... results) {
+      if (const auto socket = weak_socket.lock()) socket->Connect(dialer, results...);
     });
   }
   ~SystemTcpConnection() override { socket_->PostOperation(lingers_ ? &Socket::Linger : &Socket::Reset); }
@@ -232,13 +243,15 @@ class SystemTcpConnection final : public TcpConnection {
 SystemTcpConnector::SystemTcpConnector(EventLoop& loop, TlsClient tls)
     : loop_(loop),
       tls_(std::move(tls)),
-      resolver_(std::make_shared<HostResolver>(loop.GetNetworkThread().GetContext())) {}
+      resolver_(std::make_shared<HostResolver>(loop.GetNetworkThread().GetContext())),
+      dialer_(std::make_unique<AddressDialer>()) {}
 
 SystemTcpConnector::~SystemTcpConnector() { resolver_->Stop(); }
 
 std::unique_ptr<TcpConnection> SystemTcpConnector::Connect(const TcpServer& server,
                                                            TcpConnection::Callbacks callbacks) {
-  return std::make_unique<SystemTcpConnection>(loop_, tls_, *resolver_, server, std::move(callbacks));
+  return std::make_unique<SystemTcpConnection>(loop_, tls_, *resolver_, *dialer_, server,
+                                               std::move(callbacks));
 }
 
 }  // namespace ronde

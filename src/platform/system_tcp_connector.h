@@ -6,9 +6,11 @@
 
 namespace ronde {
 
+class AddressDialer;
 class HostResolver;
 
-// Runs its connections on the loop's network thread.
+// Runs its connections on the loop's network thread. A connection tries all addresses of its host, and
+// fails once its data has been unacknowledged for 10 s.
 class SystemTcpConnector final : public TcpConnector {
  public:
   // `loop` must outlive this object and its connections.
@@ -22,6 +24,7 @@ class SystemTcpConnector final : public TcpConnector {
   EventLoop& loop_;
   const TlsClient tls_;
   const std::shared_ptr<HostResolver> resolver_;
+  const std::unique_ptr<const AddressDialer> dialer_;
 };
 
 }  // namespace ronde

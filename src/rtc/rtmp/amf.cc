@@ -13,11 +13,15 @@ enum Marker : uint8_t {
   kObject = 3,
   kNull = 5,
   kUndefined = 6,
+  kReference = 7,
   kEcmaArray = 8,
   kObjectEnd = 9,
   kStrictArray = 10,
   kDate = 11,
   kLongString = 12,
+  kUnsupported = 13,
+  kXmlDocument = 15,
+  kTypedObject = 16,
 };
 
 constexpr int kMaxDepth = 8;
@@ -40,14 +44,18 @@ void AppendValue(Bytes& output, const std::string& value) {
   AppendName(output, value);
 }
 
-void AppendValue(Bytes& output, const AmfObject& object) {
-  output.push_back(kObject);
+void AppendProperties(Bytes& output, const AmfObject& object) {
   for (const auto& [name, property] : object) {
     AppendName(output, name);
     std::visit([&](const auto& value) { AppendValue(output, value); }, property);
   }
   AppendName(output, "");
   output.push_back(kObjectEnd);
+}
+
+void AppendValue(Bytes& output, const AmfObject& object) {
+  output.push_back(kObject);
+  AppendProperties(output, object);
 }
 
 std::string ReadName(ByteReader& reader) {
@@ -79,9 +87,13 @@ std::optional<AmfValue> ReadValue(ByteReader& reader, int depth) {
     case kString:
       return ReadName(reader);
     case kLongString:
+    case kXmlDocument:
       return std::string(AsText(reader.ReadBytes(reader.ReadInteger<uint32_t>())));
     case kEcmaArray:
       reader.ReadBytes(4);
+      return ReadObject(reader, depth);
+    case kTypedObject:
+      ReadName(reader);
       return ReadObject(reader, depth);
     case kObject:
       return ReadObject(reader, depth);
@@ -94,7 +106,11 @@ std::optional<AmfValue> ReadValue(ByteReader& reader, int depth) {
     case kDate:
       reader.ReadBytes(marker == kDate ? 10 : 1);
       return AmfValue();
+    case kReference:
+      reader.ReadBytes(2);
+      return AmfValue();
     case kNull:
+    case kUnsupported:
     case kUndefined:
       return AmfValue();
     default:
@@ -110,6 +126,12 @@ Bytes WriteAmfValues(const std::vector<AmfValue>& values) {
   for (const AmfValue& value : values)
     std::visit([&](const auto& alternative) { AppendValue(output, alternative); }, value);
   return output;
+}
+
+void AppendAmfEcmaArray(Bytes& output, const AmfObject& object) {
+  output.push_back(kEcmaArray);
+  AppendBigEndian(output, static_cast<uint32_t>(object.size()));
+  AppendProperties(output, object);
 }
 
 Result<std::vector<AmfValue>> ReadAmfValues(ByteView input) {

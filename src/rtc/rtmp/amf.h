@@ -19,7 +19,8 @@ using AmfValue = std::variant<std::monostate, double, std::string, AmfObject>;
 
 // Each string must be shorter than 64 KiB.
 Bytes WriteAmfValues(const std::vector<AmfValue>& values);
-// An ECMA array is read as an object.
+void AppendAmfEcmaArray(Bytes& output, const AmfObject& object);
+// An ECMA array or a typed object is read as an object, and a reference as null.
 Result<std::vector<AmfValue>> ReadAmfValues(ByteView input);
 
 }  // namespace ronde

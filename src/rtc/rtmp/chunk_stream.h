@@ -27,6 +27,7 @@ enum class RtmpMessageType : uint8_t {
   kSetPeerBandwidth = 6,
   kAudio = 8,
   kVideo = 9,
+  kAmf3Command = 17,
   kData = 18,
   kCommand = 20,
 };

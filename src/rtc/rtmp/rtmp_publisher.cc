@@ -24,6 +24,13 @@ constexpr double kAnnounceTransaction = 3;
 constexpr double kCreateTransaction = 4;
 constexpr double kNoTransaction = 0;
 
+// Servers also send these with the level "status" or "warning".
+constexpr auto kRefusalCodes = std::to_array<std::string_view>(
+    {"NetConnection.Connect.AppShutdown", "NetConnection.Connect.Closed", "NetConnection.Connect.Failed",
+     "NetConnection.Connect.IdleTimeOut", "NetConnection.Connect.Rejected", "NetStream.Connect.Closed",
+     "NetStream.Failed", "NetStream.Publish.BadName", "NetStream.Publish.Denied", "NetStream.Publish.Failed",
+     "NetStream.Publish.Rejected"});
+
 constexpr uint16_t kPingRequest = 6;
 constexpr uint16_t kPingResponse = 7;
 
@@ -116,8 +123,12 @@ Status RtmpPublisher::HandleMessage(const RtmpMessage& message) {
       if (reader.ReadInteger<uint16_t>() == kPingRequest)
         WriteMessage(message.type, 0, {}, CreateBody({0, kPingResponse}, reader.ReadBytes(4)));
       return kOk;
+    case RtmpMessageType::kAmf3Command:
+      // After a format byte, it has AMF0 values too, unless `connect` has asked for AMF3.
+      reader.ReadBytes(1);
+      [[fallthrough]];
     case RtmpMessageType::kCommand: {
-      const Result<std::vector<AmfValue>> values = ReadAmfValues(message.payload);
+      const Result<std::vector<AmfValue>> values = ReadAmfValues(reader.GetRemaining());
       return values ? HandleCommand(*values) : values.GetError();
     }
     default:
@@ -133,8 +144,12 @@ Status RtmpPublisher::HandleCommand(const std::vector<AmfValue>& values) {
   const std::string& key = destination_.stream_key;
   // The two calls before createStream are not in the specification, and a server may lack them.
   if ((name == "_error" && transaction != kReleaseTransaction && transaction != kAnnounceTransaction) ||
-      (name == "onStatus" && GetProperty(information, "level") == "error"))
+      (name == "onStatus" &&
+       (GetProperty(information, "level") == "error" || std::ranges::count(kRefusalCodes, code) > 0)))
     return MakeRefusal(code);
+  // Before the start, an unpublish notice is about the publisher that releaseStream has dropped.
+  if (name == "close" || (name == "onStatus" && IsPublishing() && code == "NetStream.Unpublish.Success"))
+    return Error{ErrorCode::kUnavailable, "the destination has ended the stream"};
   if (name == "_result" && stage_ == Stage::kConnecting && transaction == kConnectTransaction) {
     stage_ = Stage::kCreatingStream;
     // It asks the server to drop an earlier publisher of the key, such as a node that hangs.
@@ -192,8 +207,9 @@ void RtmpPublisher::WriteStreamHeaders(const Frame& keyframe, TimeDelta time) {
                               {"audiodatarate", convert(format_.audio_rate.GetKbps())},
                               {"audiosamplerate", convert(format_.sample_rate)},
                               {"encoder", "Ronde"}};
-  WriteMessage(RtmpMessageType::kData, stream_id_, time,
-               WriteAmfValues({"@setDataFrame", "onMetaData", metadata}));
+  Bytes data = WriteAmfValues({"@setDataFrame", "onMetaData"});
+  AppendAmfEcmaArray(data, metadata);
+  WriteMessage(RtmpMessageType::kData, stream_id_, time, std::move(data));
   WriteMessage(RtmpMessageType::kAudio, stream_id_, time,
                CreateBody({kAacFrame, kSequenceHeader}, format_.audio_specific_config));
 }

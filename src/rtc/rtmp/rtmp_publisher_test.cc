@@ -90,5 +90,33 @@ TEST_F(RtmpPublisherTest, RefusalHasTheCodeAndNeverTheKey) {
   EXPECT_EQ(send_refusal("NetStream.secret"), "the destination has refused the stream");
 }
 
+TEST_F(RtmpPublisherTest, FailsWhenTheServerEndsTheStreamWithoutAnError) {
+  const auto send_status = [this](const char* code) {
+    return SendCommand({"onStatus", 0.0, {}, AmfObject{{"level", "status"}, {"code", code}}});
+  };
+  ASSERT_TRUE(SendCommand({"_result", 1.0}));
+  ASSERT_TRUE(SendCommand({"_result", 4.0, {}, 7.0}));
+  ASSERT_TRUE(send_status("NetStream.Unpublish.Success"));
+  ASSERT_TRUE(send_status("NetStream.Publish.Start"));
+  ASSERT_TRUE(send_status("NetStream.Record.Start"));
+  EXPECT_FALSE(send_status("NetStream.Unpublish.Success"));
+  EXPECT_FALSE(send_status("NetConnection.Connect.Closed"));
+  EXPECT_FALSE(SendCommand({"close", 0.0, {}}));
+}
+
+TEST_F(RtmpPublisherTest, ReadsAnAmf3CommandWithATypedObjectAndAReference) {
+  Bytes payload = {0};
+  AppendBytes(payload, WriteAmfValues({"_result", 1.0}));
+  AppendBytes(payload, Bytes{16, 0, 1, 'T', 0, 1, 'p', 13, 0, 0, 9, 7, 0, 0});
+  ASSERT_TRUE(SendMessage(RtmpMessageType::kAmf3Command, payload));
+  EXPECT_THAT(TakeMessages(), testing::SizeIs(3));
+}
+
+TEST(AmfTest, WritesAnEcmaArray) {
+  Bytes output;
+  AppendAmfEcmaArray(output, {{"a", "b"}});
+  EXPECT_THAT(output, ElementsAre(8, 0, 0, 0, 1, 0, 1, 'a', 2, 0, 1, 'b', 0, 0, 9));
+}
+
 }  // namespace
 }  // namespace ronde
