@@ -11,6 +11,10 @@ using std::chrono::abs;
 
 // Of one speaker. Only the wait for a call's state takes longer than kMaxAudioLateness.
 constexpr size_t kMaxArrivalCount = 30s / kAudioPacketDuration;
+// A segment is one message to each replica, and kMaxPeerMessageSize is twice this.
+constexpr size_t kMaxSegmentSize = 4 << 20;
+// Of a stored packet besides its payload.
+constexpr size_t kMaxPacketOverhead = 32;
 // Keeps the quiet end of a word.
 constexpr TimeDelta kSpeechHangover = 300ms;
 // A later packet waits for one that is on time, or else for kMaxAudioLateness, after which the step of the
@@ -22,6 +26,9 @@ constexpr TimeDelta kBurstTimeout = 200ms;
 constexpr TimeDelta kMinBurstProgress = 10ms;
 // `AudioIngress` admits twice real time while a burst arrives.
 constexpr TimeDelta kMaxBurstLead = kMaxAudioLateness + 1s;
+// First packets that gain less than a third of real time are taken for a fast clock, and others for a
+// backlog.
+constexpr int kMaxClockLeadDivisor = 3;
 constexpr TimeDelta kInconclusiveStallTimeout = 2s;
 // The transit time follows a sender's clock that is off by up to 2%.
 constexpr int kMaxDriftDivisor = 50;
@@ -47,6 +54,12 @@ uint32_t HashConnection(const Frame& packet) {
 
 }  // namespace
 
+size_t TrackAssembler::Arrival::GetSize() const {
+  return should_save ? packet->payload.size() + kMaxPacketOverhead : 0;
+}
+
+bool TrackAssembler::IsFull() const { return waiting_size_ >= kMaxSegmentSize / 2; }
+
 void TrackAssembler::AddPacket(const std::string& identity, const FramePointer& packet, bool is_selected,
                                CaptureTime now) {
   Speaker& speaker = speakers_[{packet->participant_id, packet->position.generation}];
@@ -63,6 +76,7 @@ void TrackAssembler::AddPacket(const std::string& identity, const FramePointer& 
   const bool is_speech =
       packet->audio_level < kSilentAudioLevel && capture_time <= speaker.last_speech_time + kSpeechHangover;
   speaker.arrivals.push_back({packet, now - packet->repair_delay, is_selected || is_speech});
+  waiting_size_ += speaker.arrivals.back().GetSize();
   speaker.last_arrival_time = now;
 }
 
@@ -93,9 +107,13 @@ Segment TrackAssembler::CutSegment(CaptureTime min_time, CaptureTime now, bool i
     return entry.second.arrivals.empty() && now - entry.second.last_arrival_time > kSpeakerLifetime;
   });
   SpeechTracks tracks;
-  CaptureTime start_time = std::min(now, std::exchange(drop_start_time_, CaptureTime::max()));
+  size_t free_size = kMaxSegmentSize;
+  CaptureTime start_time = now;
   for (auto& [key, speaker] : speakers_) {
-    PlaceArrivals(speaker, min_time, now, is_last, tracks);
+    for (size_t count = PlaceArrivals(speaker, min_time, now, is_last, free_size, tracks); count > 0; --count)
+      RemoveFirstArrival(speaker);
+    for (; is_last && !speaker.arrivals.empty(); RemoveFirstArrival(speaker))
+      MarkDroppedPacket(*speaker.arrivals.front().packet, speaker.arrivals.front().time);
     if (is_last) continue;
     // A speaker that has ceased to send may have a stalled uplink.
     if (speaker.time && (!speaker.arrivals.empty() || now - speaker.last_arrival_time <= kMaxAudioLateness)) {
@@ -105,14 +123,26 @@ Segment TrackAssembler::CutSegment(CaptureTime min_time, CaptureTime now, bool i
                                             speaker.arrivals.back().GetTransitTime());
     }
   }
+  start_time = std::min(start_time, std::exchange(drop_start_time_, CaptureTime::max()));
+  SpeechTracks provisional_tracks;
+  bool has_new_identity = false;
+  for (auto& [key, speaker] : speakers_) {
+    speaker.is_listed |= tracks.contains(speaker.identity);
+    if (speaker.arrivals.empty()) continue;
+    Speaker copy = speaker;
+    PlaceArrivals(copy, min_time, now, /*is_last=*/true, free_size, provisional_tracks);
+    has_new_identity |= !speaker.is_listed && provisional_tracks.contains(speaker.identity);
+  }
   for (const auto& [identity, packets] : tracks) identities.push_back(identity);
-  Segment segment = EncodeTrackSegment(std::move(tracks), std::max(start_time, min_time), now);
+  Segment segment = EncodeTrackSegment(std::move(tracks), std::max(start_time, min_time), now,
+                                       std::move(provisional_tracks));
+  if (has_new_identity) segment.info.video_checksum |= kNewIdentityBit;
   segment.info.follows_dropped_frames = std::exchange(drop_time_, CaptureTime::min()) >= min_time;
   return segment;
 }
 
-void TrackAssembler::PlaceArrivals(Speaker& speaker, CaptureTime min_time, CaptureTime now, bool is_last,
-                                   SpeechTracks& tracks) {
+size_t TrackAssembler::PlaceArrivals(Speaker& speaker, CaptureTime min_time, CaptureTime now, bool is_last,
+                                     size_t& free_size, SpeechTracks& tracks) {
   // For each arrival, the `least_delayed` of it and the later ones.
   std::vector<const Arrival*> least_delayed(speaker.arrivals.size());
   TimeDelta min_transit_time = TimeDelta::max();
@@ -122,9 +152,12 @@ void TrackAssembler::PlaceArrivals(Speaker& speaker, CaptureTime min_time, Captu
     least_delayed[index] =
         arrival.GetTransitTime() - min_transit_time < kMinBurstProgress ? &arrival : least_delayed[index + 1];
   }
-  for (const Arrival* reference : least_delayed) {
-    if (!UpdateTransitTime(speaker, *reference, now, is_last)) return;
-    const Arrival& arrival = speaker.arrivals.front();
+  for (size_t index = 0; index < speaker.arrivals.size(); ++index) {
+    const Arrival& arrival = speaker.arrivals[index];
+    if (arrival.GetSize() > free_size ||
+        !UpdateTransitTime(speaker, arrival, *least_delayed[index], now, is_last))
+      return index;
+    free_size -= arrival.GetSize();
     const std::optional<CaptureTime> time = PlacePacket(speaker, *arrival.packet);
     // `time` is rounded.
     if (time && *time + kAudioPacketDuration / 2 >= min_time && arrival.should_save) {
@@ -132,18 +165,18 @@ void TrackAssembler::PlaceArrivals(Speaker& speaker, CaptureTime min_time, Captu
       tracks[speaker.identity].push_back(
           {*time, packet.audio_level, packet.payload, HashConnection(packet), packet.position.capture_time});
     }
-    RemoveFirstArrival(speaker);
   }
+  return speaker.arrivals.size();
 }
 
 void TrackAssembler::RemoveFirstArrival(Speaker& speaker) {
   if (IsSpeechLevel(speaker.arrivals.front().packet->audio_level)) --speech_packet_count_;
+  waiting_size_ -= speaker.arrivals.front().GetSize();
   speaker.arrivals.pop_front();
 }
 
-bool TrackAssembler::UpdateTransitTime(Speaker& speaker, const Arrival& least_delayed, CaptureTime now,
-                                       bool is_last) {
-  const Arrival& arrival = speaker.arrivals.front();
+bool TrackAssembler::UpdateTransitTime(Speaker& speaker, const Arrival& arrival, const Arrival& least_delayed,
+                                       CaptureTime now, bool is_last) {
   if (speaker.transit_time) {
     const TimeDelta elapsed_time =
         std::max(0us, arrival.packet->position.capture_time - speaker.capture_time);
@@ -159,7 +192,12 @@ bool TrackAssembler::UpdateTransitTime(Speaker& speaker, const Arrival& least_de
     if (least_delayed.GetTransitTime() <= max_transit_time + kMaxJitter) return true;
   }
   // No stall explains this lead: the speaker sends faster than real time, or its clock has stepped.
-  if (!speaker.transit_time && arrival.GetTransitTime() - least_delayed.GetTransitTime() > kMaxBurstLead) {
+  const TimeDelta lead = arrival.GetTransitTime() - least_delayed.GetTransitTime();
+  const TimeDelta burst_duration = least_delayed.time - arrival.time;
+  const bool is_fast = burst_duration > kMaxBurstLead && lead > burst_duration / kMaxDriftDivisor &&
+                       lead < burst_duration / kMaxClockLeadDivisor;
+  if (!speaker.transit_time && (lead > kMaxBurstLead || is_fast)) {
+    speaker.is_fast = is_fast;
     speaker.transit_time = arrival.GetTransitTime();
     return true;
   }
@@ -200,6 +238,8 @@ std::optional<CaptureTime> TrackAssembler::PlacePacket(Speaker& speaker, const F
   if ((std::exchange(speaker.has_interruption, false) || is_pause) && abs(error) > kMaxPauseError) {
     time = RoundToPacket(due_time);
     if (IsSpeechLevel(packet.audio_level)) time = std::max(time, *speaker.time + kAudioPacketDuration);
+  } else if (speaker.is_fast && error < -kMaxSpeechError) {
+    time -= kAudioPacketDuration;
   } else if (may_correct && abs(error) > kMaxSpeechError &&
              capture_time - speaker.correction_time >= kCorrectionInterval) {
     speaker.correction_time = capture_time;

@@ -24,8 +24,11 @@ class TrackAssembler {
   void ShiftTimeline(TimeDelta shift);
   // True if a packet at the speech level is waiting.
   bool HasSpeech() const { return speech_packet_count_ > 0; }
+  // True if the waiting packets should be cut now, since they will soon exceed the size of a segment.
+  bool IsFull() const;
   // Returns the packets whose time is known, except those before `min_time`. With `is_last`, those are all.
-  // Appends their identities to `identities`.
+  // Appends their identities to `identities`. The other packets become the segment's provisional ones. Those
+  // beyond its size limit wait for the next segment, or are marked as dropped in the last one.
   Segment CutSegment(CaptureTime min_time, CaptureTime now, bool is_last,
                      std::vector<std::string>& identities);
 
@@ -36,6 +39,8 @@ class TrackAssembler {
     bool should_save = false;
 
     TimeDelta GetTransitTime() const { return time - packet->position.capture_time; }
+    // An upper bound of its size in a segment.
+    size_t GetSize() const;
   };
   struct Speaker {
     std::string identity;
@@ -53,22 +58,27 @@ class TrackAssembler {
     CaptureTime lead_start_time;  // Since then, the speech is too early for gradual correction.
     // What a fast clock has gained since the last pause.
     TimeDelta clock_lead{};
+    // The sender is steadily faster than real time, so its lead cannot wait for a pause.
+    bool is_fast = false;
+    bool is_listed = false;  // A segment has had its identity, apart from provisional packets.
   };
 
-  // `least_delayed` is the first of the speaker's arrivals that has about their least transit time. Returns
-  // false if later packets must decide the time of the first arrival.
-  static bool UpdateTransitTime(Speaker& speaker, const Arrival& least_delayed, CaptureTime now,
-                                bool is_last);
+  // `least_delayed` is the first of `arrival` and the later ones that has about their least transit time.
+  // Returns false if later packets must decide the time of `arrival`.
+  static bool UpdateTransitTime(Speaker& speaker, const Arrival& arrival, const Arrival& least_delayed,
+                                CaptureTime now, bool is_last);
   // To reduce the speaker's delay, it returns nothing for a packet of a pause, and its predecessor's time for
   // one of speech.
   static std::optional<CaptureTime> PlacePacket(Speaker& speaker, const Frame& packet);
-  void PlaceArrivals(Speaker& speaker, CaptureTime min_time, CaptureTime now, bool is_last,
-                     SpeechTracks& tracks);
+  // Returns how many of the first arrivals it has placed. They remain in `speaker`, and use up `free_size`.
+  static size_t PlaceArrivals(Speaker& speaker, CaptureTime min_time, CaptureTime now, bool is_last,
+                              size_t& free_size, SpeechTracks& tracks);
   void RemoveFirstArrival(Speaker& speaker);
 
   // By participant and generation, each of which has its own capture timeline.
   std::map<std::pair<ParticipantId, uint32_t>, Speaker> speakers_;
   size_t speech_packet_count_ = 0;
+  size_t waiting_size_ = 0;  // Of all arrivals.
   // The arrival time of the last packet that was dropped since the last segment.
   CaptureTime drop_time_ = CaptureTime::min();
   // When the earliest of those packets was due.

@@ -231,5 +231,34 @@ TEST_F(TrackAssemblerTest, FollowsAShiftOfTheTimelineOnlyInAPause) {
   EXPECT_EQ(times[1000], kOrigin + 21s - 100ms);
 }
 
+TEST_F(TrackAssemblerTest, KeepsTheSpeechOfASenderThatIsSlightlyFasterThanRealTime) {
+  for (const TimeDelta interval : {18'900us, 18'375us, 17'400us, 16'000us}) {
+    send_times.clear();
+    ScheduleSpeech(1s, 46s, interval);
+    // Only those that exceed real time share a time.
+    max_overlap_count = send_times.size() - 45s / 20ms;
+    EXPECT_THAT(MeasureOffsetsMs(46s), Each(Le(60))) << "interval_us=" << interval.count();
+  }
+}
+
+TEST_F(TrackAssemblerTest, LimitsTheSizeOfASegmentAndMarksWhatTheLastOneOmits) {
+  TrackAssembler assembler;
+  for (TimeDelta time = 0s; time < 10s; time += 20ms) {
+    for (uint32_t generation = 1; generation <= 20; ++generation) {
+      const Frame packet{
+          .position = {generation, CaptureTime(time)}, .audio_level = 20, .payload = Bytes(992)};
+      assembler.AddPacket("a", std::make_shared<Frame>(packet), /*is_selected=*/true, kOrigin + time);
+    }
+  }
+  for (const bool is_last : {false, true}) {
+    std::vector<std::string> identities;
+    const Segment segment = assembler.CutSegment(kOrigin, kOrigin + 10s, is_last, identities);
+    EXPECT_EQ(segment.info.frame_count, 4096);
+    EXPECT_LE(segment.data.size(), 4 << 20);
+    EXPECT_EQ(segment.info.start_time, kOrigin);
+    EXPECT_EQ(segment.info.follows_dropped_frames, is_last);
+  }
+}
+
 }  // namespace
 }  // namespace ronde

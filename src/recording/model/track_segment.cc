@@ -19,28 +19,24 @@ struct StoredPacket {
   RONDE_SERIALIZE(step, audio_level, payload, connection_hash, capture_offset)
 };
 
-struct StoredTracks {
-  std::map<std::string, std::vector<StoredPacket>> tracks;
+using PacketsByIdentity = std::map<std::string, std::vector<StoredPacket>>;
 
-  RONDE_SERIALIZE(tracks)
+struct StoredTracks {
+  PacketsByIdentity tracks;
+  PacketsByIdentity provisional_tracks;
+
+  RONDE_SERIALIZE(tracks, provisional_tracks)
 };
 
 // A composite segment has version 1.
 using TrackFormat = RecordFormat<StoredTracks, 2>;
 
-}  // namespace
-
-uint64_t GetIdentityBit(std::string_view identity) {
-  return uint64_t{1} << (ComputeHash(AsBytes(identity)) % 63);
-}
-
-Segment EncodeTrackSegment(SpeechTracks tracks, CaptureTime start_time, CaptureTime end_time) {
-  SegmentInfo info{.start_time = start_time, .end_time = end_time};
-  StoredTracks stored;
+// Adds the identities and the times of the packets to `info`.
+PacketsByIdentity EncodePackets(SpeechTracks tracks, SegmentInfo& info) {
+  PacketsByIdentity stored;
   for (auto& [identity, packets] : tracks) {
     info.video_checksum |= GetIdentityBit(identity);
-    info.frame_count += packets.size();
-    std::vector<StoredPacket>& stored_packets = stored.tracks[identity];
+    std::vector<StoredPacket>& stored_packets = stored[identity];
     CaptureTime previous_time;
     uint32_t connection_hash = 0;
     TimeDelta capture_offset{};
@@ -57,17 +53,11 @@ Segment EncodeTrackSegment(SpeechTracks tracks, CaptureTime start_time, CaptureT
         stored_packets.back().capture_offset = offset;
     }
   }
-  const std::string data = TrackFormat::Encode(stored);
-  info.size = static_cast<uint32_t>(data.size());
-  info.checksum = ComputeHash(AsBytes(data));
-  return {info, Bytes(data.begin(), data.end())};
+  return stored;
 }
 
-Result<SpeechTracks> DecodeTrackSegment(ByteView data) {
-  Result<StoredTracks> stored = TrackFormat::Decode(AsText(data), "track segment");
-  if (!stored) return stored.GetError();
-  SpeechTracks tracks;
-  for (auto& [identity, stored_packets] : stored->tracks) {
+void AppendPackets(PacketsByIdentity stored, SpeechTracks& tracks) {
+  for (auto& [identity, stored_packets] : stored) {
     std::vector<SpeechPacket>& packets = tracks[identity];
     CaptureTime time;
     uint32_t connection_hash = 0;
@@ -80,6 +70,32 @@ Result<SpeechTracks> DecodeTrackSegment(ByteView data) {
           {time, packet.audio_level, std::move(packet.payload), connection_hash, time - capture_offset});
     }
   }
+}
+
+}  // namespace
+
+uint64_t GetIdentityBit(std::string_view identity) {
+  return uint64_t{1} << (ComputeHash(AsBytes(identity)) % 63);
+}
+
+Segment EncodeTrackSegment(SpeechTracks tracks, CaptureTime start_time, CaptureTime end_time,
+                           SpeechTracks provisional_tracks) {
+  SegmentInfo info{.start_time = start_time, .end_time = end_time};
+  for (const auto& [identity, packets] : tracks) info.frame_count += packets.size();
+  const StoredTracks stored{EncodePackets(std::move(tracks), info),
+                            EncodePackets(std::move(provisional_tracks), info)};
+  const std::string data = TrackFormat::Encode(stored);
+  info.size = static_cast<uint32_t>(data.size());
+  info.checksum = ComputeHash(AsBytes(data));
+  return {info, Bytes(data.begin(), data.end())};
+}
+
+Result<SpeechTracks> DecodeTrackSegment(ByteView data, bool ends_ledger) {
+  Result<StoredTracks> stored = TrackFormat::Decode(AsText(data), "track segment");
+  if (!stored) return stored.GetError();
+  SpeechTracks tracks;
+  AppendPackets(std::move(stored->tracks), tracks);
+  if (ends_ledger) AppendPackets(std::move(stored->provisional_tracks), tracks);
   return tracks;
 }
 

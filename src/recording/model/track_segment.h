@@ -32,8 +32,11 @@ inline constexpr uint64_t kNewIdentityBit = uint64_t{1} << 63;
 // One of the other 63 bits.
 uint64_t GetIdentityBit(std::string_view identity);
 
-// Widens the interval to contain the packets, and does not set kNewIdentityBit.
-Segment EncodeTrackSegment(SpeechTracks tracks, CaptureTime start_time, CaptureTime end_time);
-Result<SpeechTracks> DecodeTrackSegment(ByteView data);
+// Widens the interval to contain the packets, and does not set kNewIdentityBit. `provisional_tracks` has the
+// packets whose time is not known yet. A later segment repeats them, unless the writer fails.
+Segment EncodeTrackSegment(SpeechTracks tracks, CaptureTime start_time, CaptureTime end_time,
+                           SpeechTracks provisional_tracks = {});
+// The segment that `ends_ledger` also yields its provisional packets.
+Result<SpeechTracks> DecodeTrackSegment(ByteView data, bool ends_ledger = false);
 
 }  // namespace ronde

@@ -8,6 +8,7 @@
 #include "media/model/rendition.h"
 #include "media/video_codec/image_encoder.h"
 #include "media/video_codec/label.h"
+#include "pipeline/audio/audio_codec.h"
 #include "recording/playback/late_audio.h"
 #include "recording/playback/mp4_writer.h"
 #include "recording/playback/speech_mixer.h"
@@ -172,6 +173,10 @@ Result<Bytes> CreateMediaSegment(const PlaylistEntry& entry, const std::map<uint
   fragment.audio_packets.assign(mix.begin(), mix.end());
   fragment.audio_packets.resize(packet_count, kOpusSilence);
   if (!tracks.empty() && tracks.back().codec == Codec::kOpus) AddAudio(tracks.back(), origin, fragment);
+  // Earlier releases have saved malformed packets, at which a browser ends the playback.
+  for (ByteView& packet : fragment.audio_packets) {
+    if (!GetOpusDuration(packet)) packet = kOpusSilence;
+  }
   late_audio.MixIntoFragment(fragment, tracks.empty() ? entry.start_time : TimeDelta::max());
   return WriteMp4MediaSegment(fragment);
 }

@@ -59,7 +59,9 @@ void OggOpusWriter::QueuePacket(const SpeechPacket& packet) {
 
 void OggOpusWriter::AppendNextPacket() {
   if (sample_count_ > 0) WritePacket(pending_packet_, /*should_end_page=*/false);
-  if (queue_.empty()) queue_.emplace_back(kOpusSilence.begin(), kOpusSilence.end());
+  if (queue_.empty()) queue_.emplace_back();
+  // Earlier releases have saved malformed packets.
+  if (!GetOpusDuration(queue_.front())) queue_.front().assign(kOpusSilence.begin(), kOpusSilence.end());
   pending_packet_ = std::move(queue_.front());
   queue_.pop_front();
   sample_count_ += GetPacketSampleCount(kSampleRate);

@@ -129,6 +129,17 @@ TEST(TrackPlaybackTest, PassesALoneSpeakerUnchangedBesideANoisyMicrophone) {
   for (size_t index = 0; index < 100; ++index) EXPECT_EQ(mix.at(index), speech.at("speaker")[index].payload);
 }
 
+TEST(TrackPlaybackTest, PlaysAMalformedPacketAsSilence) {
+  std::vector<SpeechPacket> packets = CreateTone(400, 0s, 13s);
+  packets[100].payload = Bytes(34, 0xf1);
+  OggOpusWriter writer("a");
+  writer.AppendInterval(packets, kOrigin, AudioPacketCount(13s));
+  for (const std::string& file : {CreateMp4File({{"a", packets}}), writer.FinishFile()}) {
+    EXPECT_EQ(file.find(AsText(packets[100].payload)), std::string::npos);
+    EXPECT_EQ(DecodeFile(file).size(), 13 * 8000);
+  }
+}
+
 TEST(TrackPlaybackTest, PlayerLearnsTheDurationFromTheStartOfTheFile) {
   const TemporaryDirectory directory;
   const std::string path = directory.GetPath() / "call.mp4";

@@ -50,8 +50,9 @@ std::vector<uint32_t> SelectSegments(const std::vector<TrackEntry>& entries, con
   return indexes;
 }
 
-Status AddSegment(const Segment& segment, const SpeechQuery& query, CaptureTime limit, SpeechTracks& tracks) {
-  Result<SpeechTracks> segment_tracks = DecodeTrackSegment(segment.data);
+Status AddSegment(const Segment& segment, bool ends_ledger, const SpeechQuery& query, CaptureTime limit,
+                  SpeechTracks& tracks) {
+  Result<SpeechTracks> segment_tracks = DecodeTrackSegment(segment.data, ends_ledger);
   if (!segment_tracks) return segment_tracks.GetError();
   for (auto& [identity, packets] : *segment_tracks) {
     std::erase_if(packets, [&](const SpeechPacket& packet) {
@@ -177,8 +178,10 @@ Task<Status> SpeechReader::ReadLedger(const RecordingId& recording_id, const Rec
     if (!segment && (segment.GetError().code == ErrorCode::kDataCorrupted ? query.is_retry && !query.is_strict
                                                                           : is_partial))
       continue;
+    const bool ends_ledger = ledger.IsFinal() && *(index - std::ssize(reads)) + 1 == ledger.GetSealedCount();
     const Status status =
-        segment ? AddSegment(*segment, query, GetSpeechLimit(record, ledger), tracks) : segment.GetError();
+        segment ? AddSegment(*segment, ends_ledger, query, GetSpeechLimit(record, ledger), tracks)
+                : segment.GetError();
     if (!status) co_return status;
   }
   co_return kOk;

@@ -15,8 +15,10 @@ class TestSpeaker {
       : start_time(ToCaptureTime(cluster.GetNode(node_index).host.GetWallTime()) + kAudioPacketDuration),
         sink(cluster.GetService(node_index).CreateSpeechSink()),
         timer_(cluster.GetNode(node_index).host, [this, identity = std::move(identity)] {
+          if (std::exchange(skipped_tick_count, std::max(0, skipped_tick_count - 1)) > 0) return;
           Frame packet{.position = {1, CaptureTime(kAudioPacketDuration * packet_count)}, .audio_level = 20};
           AppendBigEndian<uint32_t>(packet.payload, packet_count++);
+          packet.payload.resize(payload_size);
           sink->WritePacket(identity, std::make_shared<Frame>(std::move(packet)), true, {});
         }) {
     if (recording_id) sink->SetRecording(recording_id);
@@ -26,6 +28,8 @@ class TestSpeaker {
   const CaptureTime start_time;
   const std::unique_ptr<SpeechSink> sink;
   uint32_t packet_count = 0;
+  int skipped_tick_count = 0;  // Each delays all later packets.
+  size_t payload_size = sizeof(uint32_t);
 
  private:
   Timer timer_;
@@ -169,6 +173,33 @@ TEST_F(TrackLedgerTest, MarksWhatTheCrashOfAnEdgeLoses) {
   EXPECT_TRUE(gap.start_time <= saved_time && gap.start_time >= saved_time - 1s);
   EXPECT_TRUE(gap.end_time >= crash_time + 3s && gap.end_time <= crash_time + 6s);
   ExpectContinuousSpeech(ReadPackets("b"), other.start_time);
+}
+
+TEST_F(TrackLedgerTest, ACrashLosesNoMoreSpeechAfterAStepOfTheDelay) {
+  world.RunFor(3s);
+  const uint32_t step_index = speaker->packet_count;
+  speaker->skipped_tick_count = 5;
+  world.RunFor(4400ms);
+  EXPECT_EQ(ReadPackets().size(), step_index);
+  cluster.GetNode(spare).host.Pause();
+  cluster.RevokeNode(spare);
+  world.RunFor(10s);
+  StopAndCheckRecording();
+  const std::vector<SpeechPacket> packets = ReadPackets();
+  EXPECT_GE(packets.size(), speaker->packet_count - 550ms / kAudioPacketDuration);
+  for (uint32_t index = 0; index < packets.size(); ++index)
+    ASSERT_EQ(LoadBigEndian<uint32_t>(packets[index].payload.data()), index);
+}
+
+TEST_F(TrackLedgerTest, KeepsMoreSpeechThanOneMessageHoldsThroughAStorageFault) {
+  speaker->payload_size = 20'000;
+  world.RunFor(2s);
+  for (const size_t index : {writer, reader, spare, replicas[0]}) cluster.GetDisk(index).SetFull(true);
+  world.RunFor(11s);
+  for (const size_t index : {writer, reader, spare, replicas[0]}) cluster.GetDisk(index).SetFull(false);
+  speaker->payload_size = sizeof(uint32_t);
+  world.RunFor(10s);
+  StopAndExpectAllSpeech();
 }
 
 TEST_F(TrackLedgerTest, HasNoSpeechAfterAStopThatTheEdgeLearnsOfLate) {

@@ -124,7 +124,7 @@ void TrackRecorder::HandleTick() {
     return;
   }
   const TimeDelta interval = GetNow() - session_->cut_time;
-  if (writer->HasUnsavedSegment() ? interval >= kMaxSegmentInterval
+  if (writer->HasUnsavedSegment() ? interval >= kMaxSegmentInterval || session_->assembler.IsFull()
                                   : session_->assembler.HasSpeech() || interval >= kIdleSegmentInterval)
     CutSegment(*writer, /*is_last=*/false);
 }
