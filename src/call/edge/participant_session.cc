@@ -214,7 +214,10 @@ void ParticipantSession::Start() {
 void ParticipantSession::AnnounceSources() {
   participant_.has_microphone = false;
   participant_.sources.clear();
-  for (const auto& [track_index, source] : sources_by_track_) {
+  for (auto& [track_index, source] : sources_by_track_) {
+    // A client captures nothing from a disabled source, and may pause its RTP clock.
+    if (!source.is_enabled) source.restriction_filter = {};
+    source.restriction_filter.SetRestricted(!CanPublish(source.kind), context_.scheduler.GetNow());
     if (source.video_ingress) source.video_ingress->SetPublished(IsPublished(source));
     if (source.audio_ingress && !IsPublished(source)) last_audio_time_.reset();
     if (source.audio_ingress) source.audio_ingress->SetMuted(!IsPublished(source));
@@ -494,8 +497,16 @@ void ParticipantSession::HandleFrame(const ReceivedFrame& received) {
       frame_limiter_.AdmitFrame(received.frame->payload.size(), context_.scheduler.GetNow()))
     return HoldStandbyAudio(received);
   const auto entry = sources_by_track_.find(received.track_index);
-  if (entry == sources_by_track_.end() || !IsPublished(entry->second)) return;
-  const Source& source = entry->second;
+  if (entry == sources_by_track_.end() || !entry->second.is_enabled) return;
+  Source& source = entry->second;
+  const bool is_allowed = source.restriction_filter.AdmitFrame(received);
+  if (!IsPublished(source)) return;
+  for (const ReceivedFrame& released : source.restriction_filter.TakeReleasedPackets())
+    HandleAllowedFrame(source, released);
+  if (is_allowed) HandleAllowedFrame(source, received);
+}
+
+void ParticipantSession::HandleAllowedFrame(const Source& source, const ReceivedFrame& received) {
   received.frame->participant_id = participant_.id;
   received.frame->position.generation = participant_.generation;
   if (source.audio_ingress && access_ == Access::kPending && !is_handover_pending_ && !are_sources_hidden_)

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "call/edge/frame_rate_limiter.h"
+#include "call/edge/restriction_filter.h"
 #include "call/edge/video_egress.h"
 #include "call/edge/video_ingress.h"
 #include "pipeline/audio/audio_ingress.h"
@@ -117,6 +118,7 @@ class ParticipantSession final : private EdgeCall::Member {
     std::unique_ptr<VideoIngress> video_ingress;  // Null for the microphone.
     std::unique_ptr<AudioIngress> audio_ingress;  // Null for video.
     std::unique_ptr<RepairBuffer> repair_buffer;  // Null unless the track `RepairsAudio`.
+    RestrictionFilter restriction_filter;
   };
 
   void HandleAdmission() override;
@@ -157,6 +159,7 @@ class ParticipantSession final : private EdgeCall::Member {
   void StartIngress();
   // Call for each frame. True if the cluster may have confirmed a removal without this node.
   bool DetectIsolation();
+  void HandleAllowedFrame(const Source& source, const ReceivedFrame& received);
   void PublishAudio(const Source& source, const RepairBuffer::Packet& packet);
   void FlushAudio();
   // Marks the packets of `unadmitted_audio_` that are at least `min_age` old, and removes them.

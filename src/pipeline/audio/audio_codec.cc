@@ -247,9 +247,12 @@ Samples GenerateTone(int frequency_hz, int level, int sample_rate) {
 std::optional<TimeDelta> GetOpusDuration(ByteView payload) {
   if (payload.empty()) return std::nullopt;
   constexpr int kSampleRate = GetSampleRate(Codec::kOpus);
-  const int sample_count =
-      opus_packet_get_nb_samples(payload.data(), static_cast<opus_int32>(payload.size()), kSampleRate);
-  if (sample_count <= 0) return std::nullopt;
+  // It checks the frames' sizes and the padding too (RFC 6716, section 3.4).
+  std::array<opus_int16, 48> sizes{};
+  const int frame_count = opus_packet_parse(payload.data(), static_cast<opus_int32>(payload.size()), nullptr,
+                                            nullptr, sizes.data(), nullptr);
+  if (frame_count <= 0) return std::nullopt;
+  const int sample_count = frame_count * opus_packet_get_samples_per_frame(payload.data(), kSampleRate);
   return TimeDelta(1s) * sample_count / kSampleRate;
 }
 

@@ -17,6 +17,9 @@ constexpr int kMaxSpeed = 2;
 constexpr TimeDelta kMaxBurstDuration = 5s;
 // A shorter one could be jitter.
 constexpr TimeDelta kMinClockPause = 40ms;
+// A smaller lead could be the end of a delay.
+constexpr TimeDelta kMinClockStep = 300ms;
+constexpr TimeDelta kMinTransitObservation = 1s;
 // The transit time follows a sender's clock that is slow by up to 2%.
 constexpr int kMaxDriftDivisor = 50;
 // Of audio in Chromium: 5 s, times a random factor of up to 1.5 (RFC 3550, section 6.3.1).
@@ -73,6 +76,9 @@ void AudioIngress::SetMuted(bool is_muted) {
 
 CaptureTime AudioIngress::SkipClockPause(CaptureTime time, Timestamp arrival_time) {
   time += clock_pause_duration_;
+  const TimeDelta clock_step = MeasureClockStep(time, time - end_time_, arrival_time);
+  clock_pause_duration_ -= clock_step;
+  time -= clock_step;
   const TimeDelta step = std::max(0us, time - end_time_);
   if (const auto mute_time = std::exchange(mute_time_, std::nullopt); mute_time && transit_time_) {
     const CaptureTime due_time(arrival_time.time_since_epoch() - *transit_time_);
@@ -93,6 +99,15 @@ CaptureTime AudioIngress::SkipClockPause(CaptureTime time, Timestamp arrival_tim
                                            *transit_time_ + (step + kAudioPacketDuration) / kMaxDriftDivisor)
                                 : transit_time;
   return time;
+}
+
+TimeDelta AudioIngress::MeasureClockStep(CaptureTime time, TimeDelta pause, Timestamp arrival_time) {
+  if (!first_arrival_time_) first_arrival_time_ = arrival_time;
+  // The first packets can end a stall, and then arrive faster than their timestamps advance.
+  if (arrival_time - *first_arrival_time_ < kMinTransitObservation) return 0us;
+  const TimeDelta lead = time.time_since_epoch() + *transit_time_ - arrival_time.time_since_epoch();
+  const TimeDelta step = std::chrono::round<AudioPacketCount>(std::min(lead, pause));
+  return step >= kMinClockStep ? step : 0us;
 }
 
 // A lost packet is assumed to have the duration of the next one. It may also have carried no audio at all.

@@ -37,6 +37,9 @@ class AudioIngress {
 
  private:
   CaptureTime SkipClockPause(CaptureTime time, Timestamp arrival_time);
+  // Returns the part of `pause` before a packet that is a step of the RTP clock, since no time has passed in
+  // it.
+  TimeDelta MeasureClockStep(CaptureTime time, TimeDelta pause, Timestamp arrival_time);
   bool AdmitAudio(TimeDelta duration);
   void ReplaceLostPackets(const Frame& next_packet, bool has_audio_level, int lost_packet_count);
   void PassPacket(const std::shared_ptr<Frame>& packet, bool has_audio_level);
@@ -62,7 +65,8 @@ class AudioIngress {
   // Of the mutes since the last packet, by the arrival of their messages.
   std::optional<Timestamp> mute_time_;
   std::optional<Timestamp> unmute_time_;
-  TimeDelta clock_pause_duration_{};  // Of all mutes.
+  TimeDelta clock_pause_duration_{};  // Of all mutes, minus the clock's forward steps.
+  std::optional<Timestamp> first_arrival_time_;
   Timestamp report_deadline_ = Timestamp::min();
   // The least recent one, which includes the offset of the sender's clock.
   std::optional<TimeDelta> transit_time_;

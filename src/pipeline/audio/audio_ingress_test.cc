@@ -53,6 +53,25 @@ TEST(AudioIngressTest, PassesOpusUnchangedAndComputesMissingLevel) {
   }
 }
 
+TEST(AudioIngressTest, DropsOpusWithInvalidFraming) {
+  Microphone microphone(/*has_audio_level=*/true);
+  // Two frames of equal size in an odd number of bytes; too much padding; a frame of over 1,275 bytes.
+  for (const Bytes& payload : {Bytes(34, 0xf1), Bytes{0xfb, 0x41, 0xff, 0xff, 0x05, 0}, Bytes(1300, 0xf8)})
+    microphone.SendPacket(Codec::kOpus, 0s, payload);
+  EXPECT_THAT(microphone.packets, testing::IsEmpty());
+  EXPECT_EQ(microphone.counters.GetCounter("audio_malformed_packets"), 3);
+}
+
+TEST(AudioIngressTest, RemovesAForwardStepOfTheRtpClockAndKeepsAPause) {
+  Microphone microphone(/*has_audio_level=*/true);
+  for (TimeDelta time = 0s; time < 8s; time += 20ms, microphone.world.RunFor(20ms)) {
+    if (time >= 4s && time < 5s) continue;
+    const TimeDelta clock_offset = time < 2s ? 0s : time < 5s ? 3s : 9s;
+    const FramePointer packet = microphone.SendPacket(Codec::kOpus, time + clock_offset, {15 << 3});
+    ASSERT_EQ(packet->position.capture_time, CaptureTime(time));
+  }
+}
+
 TEST(AudioIngressTest, TreatsDtxPacketAsSilence) {
   EXPECT_EQ(Microphone(false).SendPacket(Codec::kOpus, 0s, {15 << 3})->audio_level, kSilentAudioLevel);
 }

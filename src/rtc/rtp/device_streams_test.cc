@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "media/model/transit_window.h"
 #include "rtc/rtp/rtp_time.h"
 #include "rtc/rtp/session_test_support.h"
 
@@ -164,6 +165,17 @@ TEST_F(DeviceStreamsTest, VideoContinuesAfterARestartOfSequenceNumbersAndTimesta
   EXPECT_TRUE(AreCaptureTimesIncreasing());
 }
 
+TEST_F(DeviceStreamsTest, VideoIsNotLateAfterItsTimestampsStepBack) {
+  StartVideoSession();
+  TransitWindow window;
+  for (int index = 0; index < 300; ++index) {
+    if (index % 100 == 50) rtp_timestamp_ -= 300 * index;
+    ReceivePictures(1, /*starts_with_keyframe=*/index == 0);
+    ASSERT_FALSE(window.AddFrame(last_frame_.frame->position, last_frame_.arrival_time)) << "index=" << index;
+  }
+  EXPECT_EQ(frames_.size(), 300);
+}
+
 TEST_F(DeviceStreamsTest, OneStrayPacketDoesNotRestartAStream) {
   StartVideoSession();
   ReceivePictures(10, true);
@@ -266,6 +278,41 @@ TEST_F(DeviceStreamsTest, ReportsNoKeyForAShiftedOrLatePacket) {
   rtp_timestamp_ += 2000;
   ReceivePacket(kEventPayloadType, {2, 0x8a, 3, 32});
   EXPECT_EQ(keys_, "12");
+}
+
+TEST_F(DeviceStreamsTest, AudioContinuesAfterARestartAtRecentSequenceNumbersAndTimestamps) {
+  StartAudioSession();
+  const std::pair initial_values(sequence_number_, rtp_timestamp_);
+  size_t expected_count = 0;
+  for (const int packet_count : {225, 20, 100}) {
+    std::tie(sequence_number_, rtp_timestamp_) = initial_values;
+    ReceiveAudio(packet_count);
+    EXPECT_EQ(frames_.size(), expected_count += packet_count);
+  }
+  EXPECT_TRUE(AreCaptureTimesIncreasing());
+}
+
+TEST_F(DeviceStreamsTest, VideoContinuesAfterARestartAtRecentSequenceNumbersAndTimestamps) {
+  StartVideoSession();
+  const std::pair initial_values(sequence_number_, rtp_timestamp_);
+  ReceivePictures(100, /*starts_with_keyframe=*/true);
+  std::tie(sequence_number_, rtp_timestamp_) = initial_values;
+  ReceivePictures(30, /*starts_with_keyframe=*/true);
+  EXPECT_EQ(frames_.size(), 130);
+  EXPECT_TRUE(AreCaptureTimesIncreasing());
+}
+
+TEST_F(DeviceStreamsTest, ADelayedCopyOfAStreamDoesNotRestartIt) {
+  StartAudioSession();
+  for (int index = 0; index < 75; ++index) {
+    for (const int packet_index : {index, index - 25}) {
+      sequence_number_ = packet_index;
+      rtp_timestamp_ = 160 * packet_index;
+      if (packet_index >= 0 && packet_index < 50) ReceivePacket(0, Bytes(160, 1));
+    }
+    AdvanceTime(20ms, 8000);
+  }
+  EXPECT_EQ(frames_.size(), 50);
 }
 
 }  // namespace

@@ -52,6 +52,7 @@ void ReceiveTrack::BindSsrc(int layer_index, uint32_t ssrc) {
   if (parameters_.RepairsAudio())
     layer.audio_gaps = std::make_unique<AudioGapTracker>(parameters_.retransmits_audio);
   layer.held_packet.reset();
+  layer.late_packets = {};
   layer.sender_report.reset();
   capture_clock_.ResetLayer(layer_index);
 }
@@ -70,8 +71,15 @@ void ReceiveTrack::ReceivePacket(int layer_index, const RtpPacketView& packet, b
     ++counters_.unroutable_packets;
     return;
   }
-  if (!is_rtx && layer.statistics->IsOutOfSequence(header))
-    return HandleSequenceJump(layer_index, packet, arrival_time);
+  if (!is_rtx) {
+    if (layer.statistics->IsOutOfSequence(header))
+      return HandleSequenceJump(layer_index, packet, arrival_time);
+    if (layer.statistics->GetSequenceStep(header) > 0) {
+      layer.late_packets.HandleNewPacket();
+    } else if (HandleLatePacket(layer_index, packet, arrival_time)) {
+      return;
+    }
+  }
   parameters_.kind == MediaKind::kAudio
       ? ReceiveAudioPacket(layer_index, packet, format, arrival_time)
       : ReceiveVideoPacket(layer_index, packet, format, is_rtx, arrival_time);
@@ -90,15 +98,17 @@ void ReceiveTrack::HandleSequenceJump(int layer_index, const RtpPacketView& pack
     return ReceivePacket(layer_index, packet, /*is_rtx=*/false, arrival_time);
   }
   if (held) ++counters_.late_packets;
-  held = std::make_unique<HeldPacket>(
-      HeldPacket{packet,
-                 arrival_time,
-                 {packet.payload.begin(), packet.payload.end()},
-                 {packet.dependency_descriptor.begin(), packet.dependency_descriptor.end()}});
-  held->packet.payload = held->payload;
-  held->packet.dependency_descriptor = held->dependency_descriptor;
-  held->packet.header.mid = held->packet.header.rid = held->packet.header.repaired_rid = {};
-  layer.held_packet = std::move(held);
+  layer.held_packet = HeldPacket::CopyPacket(packet, arrival_time);
+}
+
+bool ReceiveTrack::HandleLatePacket(int layer_index, const RtpPacketView& packet, Timestamp arrival_time) {
+  const auto sequence = layers_[layer_index].late_packets.AddLatePacket(packet, arrival_time);
+  if (sequence.empty()) return false;
+  ++counters_.sequence_restarts;
+  BindSsrc(layer_index, packet.header.ssrc);
+  for (const auto& held : sequence)
+    ReceivePacket(layer_index, held->packet, /*is_rtx=*/false, held->arrival_time);
+  return true;
 }
 
 void ReceiveTrack::ReceiveAudioPacket(int layer_index, const RtpPacketView& packet,
@@ -304,11 +314,13 @@ void ReceiveTrack::HandleTimeout(Timestamp now, RtcpWriter& writer) {
     Layer& layer = layers_[layer_index];
     if (layer.audio_gaps && layer.audio_gaps->GetNextDeadline().value_or(Timestamp::max()) <= now) {
       const Nack nack{*layer.ssrc, layer.audio_gaps->PollDueRequests(now, round_trip_.GetValue())};
+      if (!nack.sequence_numbers.empty()) layer.late_packets.HandleNack(now);
       counters_.nacked_packets += nack.sequence_numbers.size();
       writer.AddNack(nack);
     }
     if (!layer.video || layer.video->GetNextDeadline().value_or(Timestamp::max()) > now) continue;
     const Nack nack{*layer.ssrc, layer.video->HandleTimeout(now, assembled_frames_)};
+    if (!nack.sequence_numbers.empty()) layer.late_packets.HandleNack(now);
     counters_.nacked_packets += nack.sequence_numbers.size();
     writer.AddNack(nack);
     // A lost request costs a round trip, like a lost retransmission.

@@ -5,6 +5,7 @@
 #include "rtc/rtp/capture_clock.h"
 #include "rtc/rtp/decoding_clock.h"
 #include "rtc/rtp/growing_delay_detector.h"
+#include "rtc/rtp/late_packet_run.h"
 #include "rtc/rtp/loss_meter.h"
 #include "rtc/rtp/receive_statistics.h"
 #include "rtc/rtp/rtcp_writer.h"
@@ -50,13 +51,6 @@ class ReceiveTrack {
     uint16_t duration = 0;
   };
 
-  // The first packet of what may be a new sequence.
-  struct HeldPacket {
-    RtpPacketView packet;  // Its views refer to the members below.
-    Timestamp arrival_time;
-    Bytes payload;
-    Bytes dependency_descriptor;
-  };
   struct Layer {
     std::optional<uint32_t> ssrc;
     std::optional<ReceiveStatistics> statistics;  // Present with `ssrc`.
@@ -65,6 +59,7 @@ class ReceiveTrack {
     ReferenceChain reference_chain;
     std::optional<SpatialLayerSplitter> splitter;  // Created by the first VP9 or AV1 picture.
     std::unique_ptr<HeldPacket> held_packet;
+    LatePacketRun late_packets;
     DecodingClock decoding_clock;
     StalledClockCorrector clock_corrector;
     std::optional<SenderReport> sender_report;
@@ -72,6 +67,8 @@ class ReceiveTrack {
 
   // Restarts the layer once two consecutive packets are out of sequence (RFC 3550, appendix A.1).
   void HandleSequenceJump(int layer_index, const RtpPacketView& packet, Timestamp arrival_time);
+  // Returns true if the packet has confirmed a restart, and was received as part of the new sequence.
+  bool HandleLatePacket(int layer_index, const RtpPacketView& packet, Timestamp arrival_time);
   // `format` is null for another payload type than those of the codecs.
   void ReceiveAudioPacket(int layer_index, const RtpPacketView& packet, const PayloadFormat* format,
                           Timestamp arrival_time);

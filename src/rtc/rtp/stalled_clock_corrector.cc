@@ -20,6 +20,8 @@ constexpr int kMinStalledFrameCount = 4;
 constexpr TimeDelta kMinStallDuration = 120ms;
 // Applies if a congested link could explain the timestamps. No link's queue is this long.
 constexpr TimeDelta kMaxQueueDuration = 10s;
+// Of 10 frames/s.
+constexpr TimeDelta kMaxRegularInterval = 100ms;
 
 }  // namespace
 
@@ -29,6 +31,7 @@ TimeDelta StalledClockCorrector::AddFrame(uint32_t rtp_timestamp, CaptureTime ca
     const TimeDelta step =
         ConvertFromRtpTicks(static_cast<int32_t>(rtp_timestamp - previous_->rtp_timestamp), kVideoClockRate);
     const TimeDelta interval = arrival_time - previous_->time;
+    BridgeBackwardStep(step, interval, capture_time);
     if (step < 0us ||
         step >= std::max({kMinFrameInterval, interval / kMaxSlowdown, interval - kMaxLagPerFrame})) {
       stalled_frame_count_ = 0;
@@ -42,6 +45,16 @@ TimeDelta StalledClockCorrector::AddFrame(uint32_t rtp_timestamp, CaptureTime ca
   }
   previous_ = {rtp_timestamp, capture_time + offset_, arrival_time};
   return offset_;
+}
+
+void StalledClockCorrector::BridgeBackwardStep(TimeDelta step, TimeDelta interval, CaptureTime capture_time) {
+  const bool is_repeated = capture_time + offset_ - previous_->corrected_time <= 1us;
+  follows_backward_step_ = is_repeated && (follows_backward_step_ || step < 0us);
+  // Unlike `interval`, the previous step is the same for all simulcast layers.
+  if (step < 0us)
+    step = std::max(previous_step_, interval) <= kMaxRegularInterval ? previous_step_ : interval;
+  if (follows_backward_step_) offset_ += step;
+  previous_step_ = step;
 }
 
 }  // namespace ronde

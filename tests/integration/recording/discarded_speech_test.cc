@@ -113,6 +113,32 @@ TEST_F(DiscardedSpeechTest, KeepsTheSpeechThatOvertakesTheSwitchToAStandby) {
   EXPECT_THAT(StopAndExpectCoverage(), IsEmpty());
 }
 
+TEST_F(DiscardedSpeechTest, OmitsWhatAStallDeliversFromTheTimeOfAHostMute) {
+  const std::string mute_path = "/v1/calls/call/participants/speaker/mute";
+  StartSpeaker(0);
+  StartRecording();
+  RequestJson("POST", mute_path, R"({"kind": "microphone", "muted": true})");
+  world_.RunFor(1s);
+  timer_.Stop();
+  const Timestamp stall_time = client_host_.GetNow();
+  world_.RunFor(3s);
+  RequestJson("POST", mute_path, R"({"kind": "microphone", "muted": false})");
+  const Timestamp unmute_time = client_host_.GetNow();
+  world_.RunFor(200ms);
+  for (Timestamp time = stall_time + 20ms; time < client_host_.GetNow(); time += 20ms) {
+    const std::string_view payload = time < stall_time + 2900ms ? "\xf8muted"
+                                     : time < unmute_time       ? "\xf8"
+                                                                : "\xf8unmuted";
+    speaker_->SendAudioPacket(Bytes(payload.begin(), payload.end()), /*audio_level=*/20,
+                              time.time_since_epoch());
+  }
+  world_.RunFor(3s);
+  RequestJson("POST", path_ + "/stop");
+  const std::string track = ReadTrack();
+  EXPECT_EQ(track.find("\xf8muted"), std::string::npos);
+  EXPECT_NE(track.find("\xf8unmuted"), std::string::npos);
+}
+
 // The first three packets that reach a node in a stall are lost, as when its socket drops them.
 class LongInputQueueTest : public DiscardedSpeechTest {
  protected:
