@@ -55,7 +55,8 @@ async function runOutage(context, contentSecurityPolicy) {
 
 test("an outage of the network costs too few WebSockets for Chromium to delay the next", async (context) => {
   const { socketCount } = await runOutage(context);
-  assert.ok(socketCount <= 14, `socketCount=${socketCount}`);
+  // With 16 failures after one success, Chromium's delay is at most 20 ms.
+  assert.ok(socketCount <= 17, `socketCount=${socketCount}`);
 });
 
 test("a page whose policy allows only WebSockets keeps retrying with them", async (context) => {

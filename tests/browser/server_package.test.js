@@ -178,3 +178,30 @@ test("the declarations describe the API's fields", () => {
     stdio: "inherit",
   });
 });
+
+test("readAudio passes a node that has its limit of readers, and throws if all have", async () => {
+  const refusal = { type: "error", code: "resource_exhausted", message: "full" };
+  const started = { type: "started", position: "1" };
+  // Each of `answers` is for one connection, which then closes.
+  const readTypes = async (answers) => {
+    class MockWebSocket {
+      constructor() {
+        setImmediate(() => {
+          this.onmessage({ data: JSON.stringify(answers.shift()) });
+          this.onclose();
+        });
+      }
+      close() {}
+    }
+    const api = new RondeApi({ urls: ["http://127.0.0.1:1", "http://127.0.0.1:2"], apiKey: "key" });
+    const types = [];
+    for await (const { type } of api.readAudio("demo", { WebSocket: MockWebSocket }))
+      if (types.push(type) === 2) break;
+    return types;
+  };
+  assert.deepEqual(await readTypes([refusal, started, refusal, refusal, { type: "heartbeat" }]), [
+    "started",
+    "heartbeat",
+  ]);
+  await assert.rejects(readTypes([refusal, refusal]), { code: "resource_exhausted" });
+});

@@ -28,6 +28,11 @@ async function openDevice(kind: SourceKind, constraints?: MediaTrackConstraints)
   return stream.getTracks()[0]!;
 }
 
+/** A phone that is rotated keeps its layers. */
+function formatUnorientedSize(width: number, height: number): string {
+  return `${Math.max(width, height)}x${Math.min(width, height)}`;
+}
+
 /** The user's own devices. They work before `connect` too, for a preview. */
 export class LocalParticipant implements ParticipantInfo {
   /** Set by `connect`, like `identity`, `name`, `canRecord`, `permissions` and `metadata`. */
@@ -46,6 +51,7 @@ export class LocalParticipant implements ParticipantInfo {
   // The latest call per source wins, also over an earlier one that still waits for the user's permission.
   private readonly changeCounts = { microphone: 0, camera: 0, screen: 0 };
   private isClosed = false;
+  private observedCameraSize: string | undefined;
   private readonly openedTracks = new WeakSet<MediaStreamTrack>();
 
   /** @internal */
@@ -118,6 +124,23 @@ export class LocalParticipant implements ParticipantInfo {
     source.repeater = track && kind === "screen" ? FrameRepeater.createIfNeeded(track) : undefined;
     if (kind !== "microphone") this[kind].setMediaStreamTrack(track);
     this.onSourceChanged(source);
+  }
+
+  /**
+   * @internal A track has no event for a new size, and a generated one has no size before its first frame. Returns
+   * whether the camera's layers have changed, which takes the same new size in two calls.
+   */
+  updateCameraLayers(): boolean {
+    const source = this.sources.camera;
+    const { width, height } = source.track?.getSettings() ?? {};
+    const previousSize = this.observedCameraSize;
+    this.observedCameraSize = width && height ? formatUnorientedSize(width, height) : undefined;
+    const largest = source.layers.at(-1)!;
+    if (!width || !height || this.observedCameraSize !== previousSize) return false;
+    if (this.observedCameraSize === formatUnorientedSize(largest.width, largest.height)) return false;
+    // A track's own frame rate can be a momentary measurement.
+    source.layers = selectCameraLayers(source.codec, { width, height, frameRate: largest.frame_rate });
+    return true;
   }
 
   /** @internal Releases the devices for good. */

@@ -170,8 +170,12 @@ export class Room extends EventEmitter<RoomEvents> {
       for (const action of actions) if (!signal.aborted) action();
     });
     addEventListener("pagehide", () => this.disconnect(), { signal });
-    // No observer reports a change of the CSS property "visibility", or of the pixel ratio.
-    const timer = setInterval(this.subscriptions.scheduleView, VIEW_POLL_INTERVAL_MS);
+    // No observer reports a change of the CSS property "visibility", of the pixel ratio, or of a track's size.
+    const timer = setInterval(() => {
+      this.subscriptions.scheduleView();
+      const local = this.localParticipant;
+      if (local.updateCameraLayers()) this.client?.updateSource(local.sources.camera);
+    }, VIEW_POLL_INTERVAL_MS);
     signal.addEventListener("abort", () => clearInterval(timer));
     document.addEventListener("visibilitychange", this.subscriptions.scheduleView, { signal });
   }

@@ -125,6 +125,7 @@ export async function* readAudioFeed(
   let deadlineMs = performance.now() + timeoutMs;
   let hasStarted = false;
   let refusalCount = 0;
+  let fullNodeCount = 0;
   // The random start spreads the readers over the nodes.
   for (let urlIndex = Math.floor(Math.random() * urls.length); !signal?.aborted; ++urlIndex) {
     const url = new URL(path.slice(1), urls[urlIndex % urls.length]);
@@ -136,7 +137,10 @@ export async function* readAudioFeed(
       const message = parseMessage(text);
       if (message.type === "error") {
         error = new RondeError(message.code, message.message);
-        if (message.code !== "unavailable" && message.code !== "timeout") throw error;
+        // The limits of readers are those of one node. After a failover, this reader's last connection may count.
+        const isFull = message.code === "resource_exhausted";
+        if (isFull && !hasStarted && ++fullNodeCount >= urls.length) throw error;
+        if (!isFull && message.code !== "unavailable" && message.code !== "timeout") throw error;
         // Another node may have room at once.
         if (++refusalCount % urls.length === 0) delayMs = message.retry_after_ms ?? delayMs;
         break;
