@@ -67,6 +67,8 @@ HomeDirectory::HomeDirectory(const HomeContext& context)
 std::optional<CellId> HomeDirectory::FindCachedHome(const CallId& call_id) const {
   const auto entry = cache_.find(call_id);
   if (entry == cache_.end() || entry->second.expiry_time <= context_.scheduler.GetNow()) return std::nullopt;
+  if (context_.GetTable().FindCell(entry->second.cell_id)->protection.loss_count != entry->second.loss_count)
+    return std::nullopt;
   const CellId cell_id = context_.GetTable().FindSuccessor(entry->second.cell_id);
   if (context_.GetTable().FindCell(cell_id)->state == CellState::kRetired) return std::nullopt;
   return cell_id;
@@ -81,8 +83,9 @@ void HomeDirectory::CacheHome(const CallId& call_id, CellId cell_id) {
     if (entry != cache_.end() && entry->second.expiry_time == expiry_queue_.front().first)
       cache_.erase(entry);
   }
-  if (context_.GetTable().FindCell(cell_id) == nullptr) return;
-  cache_[call_id] = {cell_id, now + kCacheLifetime};
+  const CellRecord* cell = context_.GetTable().FindCell(cell_id);
+  if (cell == nullptr) return;
+  cache_[call_id] = {cell_id, now + kCacheLifetime, cell->protection.loss_count};
   expiry_queue_.emplace_back(now + kCacheLifetime, call_id);
 }
 

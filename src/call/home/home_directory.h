@@ -33,6 +33,7 @@ class HomeDirectory final : public CallDirectory, public HomeClaimer {
   struct CachedHome {
     CellId cell_id{};
     Timestamp expiry_time;
+    uint32_t loss_count = 0;  // A cell that has returned from a loss has none of its earlier calls.
   };
 
   std::optional<CellId> FindCachedHome(const CallId& call_id) const;
