@@ -3,7 +3,8 @@
 #include "call/home/cell_clocks.h"
 #include "call/home/home_context.h"
 #include "call/state/call_copy.h"
-#include "recording/catalog/recording_catalog.h"
+#include "call/state/home_claimer.h"
+#include "recording/catalog/recording_context.h"
 
 // The two sides of a cell's protection. Each runs on one node of its cell, and two at once are harmless. See
 // docs/develop/cell-takeover.md and models/takeover.pml.
@@ -30,7 +31,7 @@ Task<Status> SecureCalls(const HomeContext& context, std::string_view prefix,
 class ProtectedCell {
  public:
   // The references must outlive this object.
-  ProtectedCell(const HomeContext& context, RecordingCatalog& catalog);
+  ProtectedCell(const HomeContext& context, HomeClaimer& home, RecordingContext& recordings);
 
  private:
   Task<bool> RunSteps();
@@ -42,7 +43,8 @@ class ProtectedCell {
   Task<Status> DiscardCall(CallId call_id, MetadataCondition table_condition, WallTime takeover_time);
 
   const HomeContext& context_;
-  RecordingCatalog& catalog_;
+  HomeClaimer& home_;
+  RecordingContext& recordings_;
   const Registration handler_;
   const Task<bool> steps_;
 };
@@ -62,6 +64,7 @@ class PartnerCell {
   Task<Status> DeclareLoss(CellRecord cell);
   Task<Status> TakeOverCalls(CellRecord cell);
   Task<Status> DeleteObsoleteCopies();
+  Task<Status> DeleteObsoleteTakeovers();
   bool IsResponsible() const;
 
   const HomeContext& context_;

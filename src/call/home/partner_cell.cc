@@ -28,6 +28,12 @@ constexpr TimeDelta kProbeServiceTime = 250ms;
 constexpr TimeDelta kSweepInterval = 60s;
 constexpr size_t kConcurrency = 64;
 
+Task<Status> DeleteUnchangedKey(MetadataStore& store, const MetadataEntry& entry) {
+  const MetadataTransaction deletion{.conditions = {{entry.key, entry.revision}}, .writes = {{entry.key}}};
+  const Result<bool> is_deleted = co_await CommitTransaction(store, deletion);
+  co_return is_deleted ? Status(kOk) : is_deleted.GetError();
+}
+
 }  // namespace
 
 PartnerCell::PartnerCell(const HomeContext& context)
@@ -55,7 +61,9 @@ Task<bool> PartnerCell::RunSteps() {
     }
     if (context_.scheduler.GetNow() < sweep_time) continue;
     sweep_time = context_.scheduler.GetNow() + kSweepInterval;
-    if (IsResponsible()) tasks_.AddTask(DeleteObsoleteCopies());
+    if (!IsResponsible()) continue;
+    tasks_.AddTask(DeleteObsoleteCopies());
+    tasks_.AddTask(DeleteObsoleteTakeovers());
   }
 }
 
@@ -223,6 +231,22 @@ Task<Status> PartnerCell::TakeOverCalls(CellRecord cell) {
   };
   const Result<CellRecord> row = co_await UpdateCellTable(context_.directory, cell.id, edit);
   co_return row ? Status(kOk) : row.GetError();
+}
+
+// Those of cells that have returned, or never will.
+Task<Status> PartnerCell::DeleteObsoleteTakeovers() {
+  const std::string prefix(kCallTakeoverPrefix);
+  Result<std::vector<MetadataEntry>> takeovers = co_await ReadPrefix(context_.metadata_store, prefix);
+  if (!takeovers) co_return takeovers.GetError();
+  std::erase_if(*takeovers, [this](const MetadataEntry& entry) {
+    const Result<CallTakeover> takeover = CallTakeoverFormat::Decode(entry.value, entry.key);
+    const CellRecord* cell = takeover ? context_.GetTable().FindCell(takeover->cell) : nullptr;
+    const CellProtection moved{.state = ProtectionState::kMoved, .term = takeover ? takeover->term : 0};
+    return cell == nullptr || (cell->state != CellState::kRetired && !cell->protection.IsLaterThan(moved));
+  });
+  const std::function<Task<Status>(const MetadataEntry&)> delete_key =
+      std::bind_front(&DeleteUnchangedKey, std::ref(context_.metadata_store));
+  co_return co_await RunForEach(*takeovers, kConcurrency, delete_key);
 }
 
 // Those of terms that have ended. While a term begins, its cell reuses them.

@@ -4,6 +4,7 @@
 #include "call/controller/command_client.h"
 #include "call/home/cell_protection.h"
 #include "call/home/run_for_each.h"
+#include "call/home/undone_commits.h"
 #include "call/state/meter_confirmation.h"
 #include "call/state/usage_heartbeat.h"
 #include "cluster/cells/table_update.h"
@@ -43,9 +44,10 @@ Task<Status> SecureCalls(const HomeContext& context, std::string_view prefix,
   co_return co_await RunForEach(entries, kConcurrency, secure_call);
 }
 
-ProtectedCell::ProtectedCell(const HomeContext& context, RecordingCatalog& catalog)
+ProtectedCell::ProtectedCell(const HomeContext& context, HomeClaimer& home, RecordingContext& recordings)
     : context_(context),
-      catalog_(catalog),
+      home_(home),
+      recordings_(recordings),
       handler_(context.messenger.RegisterRequestHandler<TermProbe>(
           [this](const MessageSender&, const TermProbe& probe, const auto& responder) {
             if (probe.term ? context_.lease.HasTerm(*probe.term) : context_.membership.HasLease())
@@ -160,8 +162,13 @@ Task<Status> ProtectedCell::DiscardCall(CallId call_id, MetadataCondition table_
       if (head->recording->IsBound()) record.pending_edges = head->recording->speech_edges;
       return RecordingCatalog::Change::kWrite;
     };
-    const Result<StoredRecording> stored = co_await catalog_.UpdateRecording(head->recording->id, stop);
+    const Result<StoredRecording> stored =
+        co_await recordings_.catalog.UpdateRecording(head->recording->id, stop);
     if (!stored && stored.GetError().code == ErrorCode::kUnavailable) co_return stored.GetError();
+  }
+  if (head) {
+    const Status status = co_await RevertUndoneRecordingEdits(recordings_, home_, call_id, *head, *values);
+    if (!status) co_return status;
   }
   if (head && head->meter) {
     const std::string meter_key = GetMeterKey(call_id, head->meter->number);

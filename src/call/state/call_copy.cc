@@ -6,6 +6,10 @@
 // See base/io/task.h for why no temporary is part of a co_await expression.
 namespace ronde {
 
+std::string GetTakeoverKey(CellId cell_id, const CallId& call_id) {
+  return fmt::format("{}{}/{}", kCallTakeoverPrefix, ToInteger(cell_id), call_id);
+}
+
 Result<CallCopy> DecodeCallCopy(const std::vector<MetadataEntry>& entries) {
   return entries.empty() ? CallCopy() : CallCopyFormat::Decode(entries[0].value, entries[0].key);
 }

@@ -7,9 +7,11 @@
 // A call's copy in the partner of its home. The settings and the sessions have their usual keys there, and
 // only the head has another, so the partner becomes the home with one transaction:
 //
-//   copies/<call_id>  CallCopy
+//   copies/<call_id>            CallCopy
+//   takeovers/<cell>/<call_id>  CallTakeover, from that transaction until the lost cell has returned
 //
-// Each write of the call's other keys rewrites it by compare-and-swap. See docs/develop/cell-takeover.md.
+// Each write of the call's other keys rewrites the first by compare-and-swap. See
+// docs/develop/cell-takeover.md.
 namespace ronde {
 
 inline constexpr std::string_view kCallCopyPrefix = "/ronde/calls/copies/";
@@ -24,6 +26,18 @@ struct CallCopy {
 };
 using CallCopyFormat = RecordFormat<CallCopy, 1>;
 
+// Tells the lost cell which of the call's commits the takeover has undone.
+struct CallTakeover {
+  CellId cell{};
+  uint32_t term = 0;
+  uint64_t sequence = 0;  // Of the copy.
+
+  RONDE_SERIALIZE(cell, term, sequence)
+};
+using CallTakeoverFormat = RecordFormat<CallTakeover, 1>;
+inline constexpr std::string_view kCallTakeoverPrefix = "/ronde/calls/takeovers/";
+
+std::string GetTakeoverKey(CellId cell_id, const CallId& call_id);
 // `entries` is the result of reading a copy's key. An absent key is an incomplete copy.
 Result<CallCopy> DecodeCallCopy(const std::vector<MetadataEntry>& entries);
 // Whether `copy` is the state of a call that the local cell of `table` has to take over.

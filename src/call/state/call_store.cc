@@ -607,7 +607,13 @@ std::vector<MetadataWrite> CallStore::CreateWrites(const Batch& batch) const {
   CallRecord stored = committed_;
   stored.head = {};
   stored.settings = {};
-  return CreateCallWrites(call_id_, stored, batch.changes);
+  std::vector<MetadataWrite> writes = CreateCallWrites(call_id_, stored, batch.changes);
+  if (context_.HasWebhook(call_id_)) {
+    writes.push_back(
+        {GetTakeoverKey(lost_cell_id_, call_id_),
+         CallTakeoverFormat::Encode({lost_cell_id_, lost_protection_.term, committed_.head.sequence})});
+  }
+  return writes;
 }
 
 Task<Result<bool>> CallStore::CommitBatch(const Batch& batch, std::vector<MetadataWrite> writes) {

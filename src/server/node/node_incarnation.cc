@@ -172,7 +172,8 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeyRings
     rooms_.emplace(edge_, membership.GetMetadataStore(), *environment.room_network, keys.token_key,
                    pin_store_, environment.worker_pool, room_handoff);
   if (cell_services_) {
-    protected_cell_.emplace(cell_services_->context, recording_service_.GetCatalog());
+    protected_cell_.emplace(cell_services_->context, cell_services_->home_directory,
+                            recording_service_.GetContext());
     cell_router_.emplace(cell_services_->context, cell_services_->home_directory, http_router_);
     const auto update_cutoffs = [this] {
       pin_store_.SetMinRevision(cell_services_->pin_store.GetMinRevision());

@@ -130,6 +130,71 @@ TEST_F(CellCopyTest, PendingDialOfARestoredCellEndsWithItsTrueReason) {
               testing::HasSubstr("stopped while it was dialling"));
 }
 
+// The home commits a request that its partner never learns of, and is lost.
+class UndoneCommitTest : public CellCopyTest {
+ protected:
+  UndoneCommitTest() {
+    StartCall();
+    api_node_index_ = 5 * home_;
+    JoinCall("first", 5 * partner_);
+  }
+  // Returns the call's recordings in the lost cell, after its return.
+  boost::json::array UndoRequest(const std::string& target, const std::string& body) {
+    world_.RunFor(3s);
+    GetCall();
+    SetCellCutOff(home_, true);
+    RequestJson("POST", target, body, 503);
+    WaitForTakeover(home_);
+    SetCellCutOff(home_, false);
+    EXPECT_TRUE(WaitForProtection());
+    boost::json::array recordings;
+    const boost::json::value page = RequestJson("GET", "/v1/recordings?call_id=call");
+    for (const boost::json::value& recording : page.at("recordings").as_array()) {
+      if (recording.at("cell").as_string() == GetCellName(home_)) recordings.push_back(recording);
+    }
+    return recordings;
+  }
+};
+
+TEST_F(UndoneCommitTest, StartLeavesNoRecording) {
+  EXPECT_THAT(UndoRequest("/v1/recordings", R"({"call_id": "call"})"), IsEmpty());
+  EXPECT_THAT(ListEventTypes("recording."), IsEmpty());
+  const auto has_no_takeover = [&] {
+    return cluster_.GetMetadataService(partner_).ReadRange({"/ronde/calls/takeovers/", true}).empty();
+  };
+  EXPECT_TRUE(world_.RunUntil(has_no_takeover, 65s));
+}
+
+TEST_F(UndoneCommitTest, StopHasTheReasonOfItsEvent) {
+  const boost::json::value recording = RequestJson("POST", "/v1/recordings", R"({"call_id": "call"})");
+  const boost::json::array recordings = UndoRequest(
+      fmt::format("/v1/recordings/{}/stop", recording.at("recording_id").as_string().c_str()), "");
+  ASSERT_EQ(recordings.size(), 1);
+  EXPECT_EQ(recordings[0].at("stop_reason"), "cell_lost");
+  EXPECT_THAT(ListEventTypes("recording.stopped"), ElementsAre("recording.stopped cell_lost"));
+}
+
+TEST_F(UndoneCommitTest, ConfirmedStartWhoseEventIsHeldKeepsItsRecording) {
+  const std::string head_key = GetCallKey(kCallHeadPrefix, call_id_);
+  simulation::SimulatedMetadataService& service = cluster_.GetMetadataService(home_);
+  // The cell is lost between the start's copy and the commit that moves its event to the outbox.
+  service.SetLatency(20ms);
+  client_host_.SendHttpRequest(
+      cluster_.GetEndpoints().http_addresses.at(api_node_index_),
+      {"POST", "/v1/recordings", "Bearer " + cluster_.GetEndpoints().keys.api_key, R"({"call_id": "call"})"},
+      5s, [](const Result<HttpResponse>&) {});
+  const Timestamp deadline = world_.GetNow() + 3s;
+  while (!ReadCopy().head.recording && world_.GetNow() < deadline) world_.RunFor(500us);
+  cluster_.KillCell(home_);
+  WaitForTakeover(home_);
+  const Result<CallHead> head = CallHeadFormat::Decode(service.ReadRange({head_key}).at(0).value, head_key);
+  ASSERT_NE(head->first_held_sequence, 0);
+  cluster_.RestartCell(home_);
+  ASSERT_TRUE(WaitForProtection());
+  EXPECT_EQ(RequestJson("GET", "/v1/recordings/" + head->recording.value().id).at("stop_reason"),
+            "cell_lost");
+}
+
 // The receiver fails at first.
 class CellEventOrderTest : public CellCopyTest {
  protected:
