@@ -1,6 +1,7 @@
 #include "call/state/tenant_client.h"
 #include "cluster/membership/rendezvous_hash.h"
 #include "server/node/node_incarnation.h"
+#include "testing/known_issue.h"
 #include "tests/integration/cells/cell_test_support.h"
 #include "tests/integration/tenants/tenant_test_support.h"
 
@@ -201,6 +202,21 @@ TEST_F(CellLimitsTest, CountsOtherCellsAndKeepsTheirLastCountsDuringAPartition) 
   EXPECT_EQ(TryJoin("erin", kUsNode, "acme~us"), kParticipantLimit);
   Leave(dave);
   EXPECT_EQ(TryJoin("erin", kUsNode, "acme~us"), "joined");
+}
+
+TEST_F(CellLimitsTest, KnownIssueBothSidesOfAPartitionKeepTheLimitTogether) {
+  SetTenant({"acme", {.max_participant_count = 3}});
+  Join("alice", kAsiaNode, "acme~asia");
+  Join("bob", kUsNode, "acme~us");
+  world_.RunFor(1s);
+  cluster_.SetRegionPartitioned(2, true);
+  world_.RunFor(5s);
+  const bool has_carol_joined = TryJoin("carol", kAsiaNode, "acme~asia") == "joined";
+  const bool has_dave_joined = TryJoin("dave", kUsNode, "acme~us") == "joined";
+  ExpectKnownIssue("OPEN-38", !has_carol_joined || !has_dave_joined);
+  // Each side still obeys the limit by itself.
+  EXPECT_NE(TryJoin("erin", kAsiaNode, "acme~asia"), "joined");
+  EXPECT_NE(TryJoin("erin", kUsNode, "acme~us"), "joined");
 }
 
 }  // namespace
