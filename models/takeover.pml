@@ -4,7 +4,8 @@
 // The call begins in the cell A, whose partner is B. A third cell claims it whenever the directory lets it. Every
 // step is one transaction or message, and any time can pass between two, so a crash or a partition is a step that
 // does not happen. A's node learns of the table late. A lease ends at any time, and the timeout of the fence is a
-// guard: the leases from the lease key's observed revision have ended.
+// guard: the leases from the lease key's observed revision have ended. One monitor of B stands for the one that
+// a majority of votes and a majority of consents share. Its restart acts like a consent.
 //
 // variant: NO_LEASE_WAIT       The partner fences without waiting for the leases.
 // variant: BLIND_FENCE         The fence does not compare the lease key.
@@ -19,6 +20,11 @@
 // variant: EARLY_MOVE          The calls count as moved while a copy remains.
 // variant: NO_DISCARD          The cell returns with its head.
 // variant: NO_REVOCATION       A node from before the loss serves the cell after its return.
+// variant: NO_VOTE_WAIT        A monitor consents to a fence while a lease rests on its vote.
+// variant: VOTE_AFTER_CONSENT  A monitor still votes after its consent.
+// variant: STALE_VOTE_WRITE    A write of the vote key from before the consent enables votes.
+// variant: VOTE_AFTER_FENCE    The write of the vote key does not compare the verdict.
+// variant: BLIND_VOTE_FENCE    The fence does not compare the vote key.
 // variant: NO_LOSS_COUNT       A claim does not tell a cell that has returned from the lost one.
 
 #define MAX_TERM 2
@@ -51,14 +57,19 @@ byte confirmed_count;
 byte verdict[MAX_TERM + 1];
 byte lease_revision;
 byte copy_term, copy_count;
+// Whether the vote key has changed since the partner's node has read it.
+bool has_vote_key_changed;
+
+// B's monitor: the term in which it may vote, and that of a write of the vote key whose response is under way.
+byte vote_term, written_vote_term;
 
 // A's node.
 byte known_state = NONE, known_term, known_loss_count, released_term;
-bool has_lease;
+bool has_lease, has_votes;
 byte granted_revision;
 
 #define IS_PAIRED (known_state <= PROTECTED && known_term > released_term)
-#define IS_HELD (known_state != LOST && known_state != MOVED && (!IS_PAIRED || has_lease))
+#define IS_HELD (known_state != LOST && known_state != MOVED && (!IS_PAIRED || has_lease || has_votes))
 #define SERVES_A (has_head[A] && IS_HELD)
 
 inline CheckProperties() {
@@ -94,7 +105,7 @@ active proctype NodeLease() {
        known_term != term || known_state != state ->
        // A new term comes with one lease, which begins before the node confirms that term.
        if
-       :: known_term != term -> has_lease = true; granted_revision = lease_revision
+       :: known_term != term -> has_lease = true; has_votes = false; granted_revision = lease_revision
        :: else
        fi;
        known_state = state;
@@ -112,6 +123,8 @@ active proctype NodeLease() {
        granted_revision = lease_revision
      }
   :: d_step { has_lease -> has_lease = false; granted_revision = 0 }
+  :: d_step { IS_PAIRED && vote_term == known_term -> has_votes = true }
+  :: d_step { has_votes -> has_votes = false }
   :: d_step { IS_PAIRED && verdict[known_term] == RELEASED -> released_term = known_term }
   :: d_step {
 #ifdef RELEASE_BY_TIMEOUT
@@ -121,6 +134,21 @@ active proctype NodeLease() {
 #endif
        released_term = known_term
      }
+  od
+}
+
+active proctype LeaseVoter() {
+  do
+  :: d_step {
+#ifdef VOTE_AFTER_FENCE
+       term > vote_term ->
+#else
+       term > vote_term && verdict[term] == 0 ->
+#endif
+       has_vote_key_changed = true;
+       written_vote_term = term
+     }
+  :: d_step { written_vote_term != 0 -> vote_term = written_vote_term; written_vote_term = 0 }
   od
 }
 
@@ -207,18 +235,33 @@ active proctype PartnerCell() {
   do
   :: d_step { state == NONE && term < MAX_TERM && loss_count == 0 -> term++; state = COPYING }
   :: d_step { state <= PROTECTED && verdict[term] == 0 -> verdict[term] = RELEASED }
-  :: d_step { state == PROTECTED -> own_term = term; seen_revision = lease_revision };
+  :: d_step { state == PROTECTED -> own_term = term; seen_revision = lease_revision; has_vote_key_changed = false };
 #ifndef NO_LEASE_WAIT
      !has_lease || granted_revision > seen_revision || known_term != own_term;
 #endif
+     // The consent.
+     d_step {
+#ifndef NO_VOTE_WAIT
+       !has_votes;
+#endif
+#ifndef VOTE_AFTER_CONSENT
+       vote_term = 0;
+#endif
+#ifndef STALE_VOTE_WRITE
+       written_vote_term = 0
+#endif
+     };
      d_step {
        if
 #if defined(BLIND_FENCE)
-       :: verdict[own_term] == 0 -> verdict[own_term] = FENCED
+       :: verdict[own_term] == 0 && !has_vote_key_changed -> verdict[own_term] = FENCED
 #elif defined(FENCE_AFTER_RELEASE)
-       :: lease_revision == seen_revision -> verdict[own_term] = FENCED
-#else
+       :: lease_revision == seen_revision && !has_vote_key_changed -> verdict[own_term] = FENCED
+#elif defined(BLIND_VOTE_FENCE)
        :: verdict[own_term] == 0 && lease_revision == seen_revision -> verdict[own_term] = FENCED
+#else
+       :: verdict[own_term] == 0 && lease_revision == seen_revision && !has_vote_key_changed ->
+          verdict[own_term] = FENCED
 #endif
        :: else
        fi;

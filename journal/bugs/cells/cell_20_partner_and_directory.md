@@ -11,7 +11,15 @@ A node whose monitors are all silent for 100 ms now reads the cell table through
 
 **Cost.** Each transaction of the cell table takes one more round trip within the cell. Far from every other cell, the release can outlast the lease, which then lapses briefly.
 
-## Open: the partner and the directory are really down
+## Fixed: the partner's etcd and the directory are down, and its monitors run
+
+Three of nine traced regional seeds were of that kind. Each grant needed a write of the lease key, so the lease ended although the partner could not have fenced. A majority of its monitors now [votes](../../decisions/lease_votes.md) for the lease.
+
+**Tests.** `LeaseVoteTest.*`, and five new variants of `models/takeover.pml`.
+
+**Cost.** A fence takes one more round trip within the partner, and needs three of its monitors that have run for 2 s. Each monitor has one more watch, and writes one key per term.
+
+## Open: the whole partner and the directory are down
 
 Take two histories. In the first, the partner and the directory fail at the time T. In the second, the cell is cut off from both at T. The cell receives the same packets in both, so it does the same.
 In the second the partner takes over at T + 2 s, and a host's removal is confirmed there, so the cell must have stopped. It therefore stops in the first too. Only giving up the takeover, or the single home, avoids that.
@@ -23,14 +31,5 @@ These designs were reasoned, and not built:
 | Keep only the recording running | It needs the media, so the cell would record people whom the new home has removed, and go on after a confirmed stop. |
 | Let any third cell grant the lease | Each fence would need the consent of all cells, so a second failure anywhere would block the takeover. A deployment of two cells gains nothing. |
 | A longer lease, which outlasts an election of the directory | Each takeover gets as much slower. See [the fence's time](../../decisions/cell_fence_time.md). |
-
-### A fix that is left to try
-
-The proof does not cover a partner whose etcd is down while its monitors answer. Three of nine traced regional seeds were of that kind. Three monitors could then grant the lease without their etcd:
-
-- A monitor votes only if it has written the lease key since its start, and since its last consent to a fence.
-- A fence needs the consent of three monitors that have run, and have not voted, for 2 s. It stays conditional on the lease key's revision from before those consents.
-
-It was neither modelled nor built. A partner's node of 0.3.0 fences without asking, so the monitors must also know that none is left, which needs a new field in the nodes' records. Each takeover would depend on three of the partner's monitors.
 
 The expected failure is `CellTakeoverTest.KnownIssueACellOutlastsItsPartnerAndTheDirectoryAtOnce`.

@@ -4,6 +4,7 @@
 #include "base/io/await_transaction.h"
 #include "call/home/cell_protection.h"
 #include "call/home/run_for_each.h"
+#include "cluster/cells/lease_voter.h"
 #include "cluster/cells/table_update.h"
 
 // See base/io/task.h for why no temporary is part of a co_await expression.
@@ -15,6 +16,8 @@ constexpr TimeDelta kStepInterval = 100ms;
 // Adds to each takeover.
 constexpr TimeDelta kLeasePollInterval = 100ms;
 constexpr TimeDelta kDirectoryPollInterval = 1s;
+// A monitor that has restarted can vote again after this time.
+constexpr TimeDelta kVoteEnablingInterval = 500ms;
 // A fence needs an answer of the directory within this time. From half the fence's timeout on, each poll of
 // the lease asks for one.
 constexpr TimeDelta kMaxDirectoryAnswerAge = 500ms;
@@ -118,6 +121,7 @@ Task<Result<std::string>> PartnerCell::WatchLease(CellRecord cell) {
   const std::string lease_key = GetCellLeaseKey(cell.id);
   const std::string long_lease_key = GetLongCellLeaseKey(cell.id);
   const std::string verdict_key = GetVerdictKey(cell.id, cell.protection.term);
+  const std::string vote_key = GetLeaseVoteKey(cell.id);
   // When the directory last answered, and since when it has not.
   Timestamp directory_time = Timestamp::min();
   Timestamp outage_time = Timestamp::max();
@@ -136,19 +140,26 @@ Task<Result<std::string>> PartnerCell::WatchLease(CellRecord cell) {
   // A node may have given itself a long lease when the term began.
   Timestamp fence_time = change_time + kLongLeaseFenceTimeout;
   Revision long_revision = 0;
+  Revision vote_revision = 0;
+  Timestamp vote_enabling_time = Timestamp::min();
   Timestamp read_error_time = Timestamp::min();
   WallTime read_time;
   while (context_.GetTable().FindCell(cell.id)->protection == cell.protection && IsResponsible()) {
     const Timestamp now = scheduler.GetNow();
     clocks_.RefreshOffset(cell.id);
     if (now >= fence_time - kCellFenceTimeout / 2) poll_directory();
-    MetadataTransaction transaction{.reads = {{lease_key}, {verdict_key}, {long_lease_key}}};
+    MetadataTransaction transaction{.reads = {{lease_key}, {verdict_key}, {long_lease_key}, {vote_key}}};
     if (revision && cell.protection.state == ProtectionState::kProtected && now >= fence_time &&
         outage_time == Timestamp::max() && directory_time > now - kMaxDirectoryAnswerAge &&
         read_error_time <= now - kRenewalGracePeriod) {
       // Without the directory no takeover follows, and the fence would only keep the cell from returning.
-      transaction.conditions = {{verdict_key, 0}, {lease_key, *revision}};
-      transaction.writes = {{verdict_key, std::string(kFencedVerdict)}};
+      const FenceConsentRequest request{cell.id};
+      const bool has_consent =
+          co_await CollectFenceConsents(context_.messenger, context_.GetSelf().monitor_addresses, request);
+      if (has_consent) {
+        transaction.conditions = {{verdict_key, 0}, {lease_key, *revision}, {vote_key, vote_revision}};
+        transaction.writes = {{verdict_key, std::string(kFencedVerdict)}};
+      }
     } else if (outage_time <= change_time - kDirectoryOutageTimeout) {
       // The cell is alive, and could not end the protection if this one failed.
       transaction.conditions = {{verdict_key, 0}};
@@ -162,6 +173,13 @@ Task<Result<std::string>> PartnerCell::WatchLease(CellRecord cell) {
       // Only a change shows that the cell is alive.
       if (!revision) outage_time = Timestamp::max();
       if (revision) renewal_times_[cell.id] = read_time;
+      if (revision && vote_enabling_time <= now - kVoteEnablingInterval) {
+        vote_enabling_time = now;
+        for (const SocketAddress& address : context_.GetSelf().monitor_addresses) {
+          context_.messenger.Call(address, EnableLeaseVotes{cell.id, cell.protection.term},
+                                  kVoteEnablingInterval, [](const Status&) {});
+        }
+      }
       revision = GetKeyRevision(response->reads[0]);
       change_time = scheduler.GetNow();
       const Revision latest_long_revision = GetKeyRevision(response->reads.at(2));
@@ -171,6 +189,7 @@ Task<Result<std::string>> PartnerCell::WatchLease(CellRecord cell) {
           std::max(fence_time, change_time + (may_be_long ? kLongLeaseFenceTimeout : kCellFenceTimeout));
     }
     if (response) read_time = request_time;
+    if (response) vote_revision = GetKeyRevision(response->reads.at(3));
     const TimeDelta remaining = fence_time - scheduler.GetNow();
     const TimeDelta delay = remaining > 0us ? std::min(remaining, kLeasePollInterval) : kLeasePollInterval;
     co_await SleepFor(scheduler, delay);

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/io/await_transaction.h"
+#include "cluster/cells/lease_voter.h"
 #include "cluster/cells/monitor_probe.h"
 #include "cluster/cells/table_update.h"
 
@@ -52,7 +53,7 @@ Timestamp CellLease::GetExpiryTime() const {
   // The other cells no longer answer a retired one, so its clients must leave too.
   if (!protection_ || protection_->IsLost() || table_.GetSelf().state == CellState::kRetired)
     return Timestamp::min();
-  return FindProtection() != nullptr ? expiry_time_ : Timestamp::max();
+  return FindProtection() != nullptr ? std::max(expiry_time_, vote_expiry_time_) : Timestamp::max();
 }
 
 Status CellLease::CheckHeld() const {
@@ -136,6 +137,7 @@ Task<bool> CellLease::RenewLease() {
     }
     ++monitor_index;
     if (++failure_count == 1) PrepareRelease();
+    RequestVotes();
     if (failure_count >= kMinFailureCount && expiry_time_ <= scheduler_.GetNow() + kReleaseAllowance &&
         !is_preparing_release_)
       RequestRelease(renewal_error_.empty() ? "no monitor of the partner has granted the lease"
@@ -170,6 +172,22 @@ void CellLease::SendRenewal(size_t monitor_index) {
   const CellLeaseRenewal renewal{table_.GetSelf().id, protection_->term, /*is_short=*/true};
   messenger_.Call(*address, renewal, kRenewalTimeout,
                   guard_.Bind(std::bind_front(&CellLease::HandleGrant, this, renewal, scheduler_.GetNow())));
+}
+
+void CellLease::RequestVotes() {
+  const Timestamp send_time = scheduler_.GetNow();
+  if (FindProtection() == nullptr || !membership_.HasNodeLease() ||
+      unanswered_count_ >= kMaxUnansweredCount || GetExpiryTime() > send_time + kReleaseAllowance)
+    return;
+  const CellRecord* partner = table_.FindCell(protection_->partner);
+  if (partner == nullptr) return;
+  const LeaseVoteRequest request{table_.GetSelf().id, protection_->term};
+  tasks_.AddTask(CollectLeaseVotes(messenger_, partner->monitor_addresses, request),
+                 [this, request, send_time](bool has_majority) {
+                   if (!has_majority || !protection_ || protection_->term != request.term) return;
+                   vote_expiry_time_ = std::max(vote_expiry_time_, send_time + kCellLeaseDuration);
+                   UpdateLimit();
+                 });
 }
 
 void CellLease::HandleGrant(const CellLeaseRenewal& renewal, Timestamp send_time,

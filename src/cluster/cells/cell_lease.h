@@ -35,6 +35,8 @@ class CellLease {
   void SendRenewal(size_t monitor_index);
   // Sends a renewal only once the monitor has answered a probe.
   void ProbeMonitor(size_t monitor_index);
+  // Asks the partner's monitors for a lease that needs no etcd, if the present one ends soon.
+  void RequestVotes();
   // Returns null if the table lacks the partner.
   const SocketAddress* FindMonitorAddress(size_t monitor_index);
   void HandleStoredRelease(const MetadataChanges& changes);
@@ -56,6 +58,8 @@ class CellLease {
   // The protection that the lease belongs to. It is absent until the table has been read without a cache.
   std::optional<CellProtection> protection_;
   Timestamp expiry_time_ = Timestamp::min();
+  // Of the lease by votes. It does not delay a release, since no copy can be written.
+  Timestamp vote_expiry_time_ = Timestamp::min();
   uint32_t released_term_ = 0;
   uint32_t stored_released_term_ = 0;
   Revision stored_release_revision_ = 0;

@@ -7,6 +7,7 @@ namespace ronde {
 LeaseGrantor::LeaseGrantor(Scheduler& scheduler, Messenger& messenger, MetadataStore& cell_store)
     : scheduler_(scheduler),
       cell_store_(cell_store),
+      voter_(scheduler, messenger, cell_store),
       handler_(messenger.RegisterRequestHandler<CellLeaseRenewal>(
           [this](const MessageSender&, const CellLeaseRenewal& renewal, const auto& responder) {
             HandleRenewal(renewal, responder);

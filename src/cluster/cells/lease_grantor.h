@@ -4,6 +4,7 @@
 
 #include "base/io/metadata_store.h"
 #include "cluster/cells/cell_lease_protocol.h"
+#include "cluster/cells/lease_voter.h"
 
 namespace ronde {
 
@@ -30,6 +31,7 @@ class LeaseGrantor {
   MetadataStore& cell_store_;
   // By cell and `CellLeaseRenewal::is_short`.
   std::map<std::pair<CellId, bool>, Lease> leases_;
+  LeaseVoter voter_;
   Registration handler_;
   CallbackGuard guard_;
 };
