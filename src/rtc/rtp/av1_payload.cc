@@ -15,7 +15,14 @@ constexpr size_t kElementSizeFieldSize = 2;
 constexpr uint8_t kExtensionBit = 0x04;
 constexpr uint8_t kSizeFieldBit = 0x02;
 
-enum class ObuType : uint8_t { kSequenceHeader = 1, kTemporalDelimiter = 2, kTileList = 8, kPadding = 15 };
+enum class ObuType : uint8_t {
+  kSequenceHeader = 1,
+  kTemporalDelimiter = 2,
+  kFrameHeader = 3,
+  kFrame = 6,
+  kTileList = 8,
+  kPadding = 15
+};
 
 struct Obu {
   ObuType GetType() const { return static_cast<ObuType>(header[0] >> 3 & 0x0f); }
@@ -168,6 +175,12 @@ bool Av1Depacketizer::AppendObu(const std::optional<LayerFrame>& described_layer
       layer_frames_.emplace_back(layer).offset = offset;
     }
     has_sequence_header_ |= obu->GetType() == ObuType::kSequenceHeader;
+    if (obu->GetType() == ObuType::kSequenceHeader) order_checker_.ReadSequenceHeader(obu->payload);
+    // A descriptor tells whether a missing frame was a reference.
+    if (!described_layer && (obu->GetType() == ObuType::kFrame || obu->GetType() == ObuType::kFrameHeader)) {
+      const int temporal_id = obu->header.size() == 2 ? obu->header[1] >> 5 : 0;
+      is_reference_missing_ |= order_checker_.DetectGap(obu->payload, temporal_id, spatial_layer);
+    }
     AppendBytes(bitstream, obu->header);
     bitstream[offset] |= kSizeFieldBit;
     AppendLeb128(bitstream, obu->payload.size());

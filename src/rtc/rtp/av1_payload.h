@@ -1,5 +1,6 @@
 #pragma once
 
+#include "rtc/rtp/av1_order_checker.h"
 #include "rtc/rtp/dependency_descriptor.h"
 #include "rtc/rtp/payload_format.h"
 
@@ -38,6 +39,7 @@ class Av1Depacketizer : public Depacketizer {
   bool AppendObu(const std::optional<LayerFrame>& described_layer, Bytes& bitstream);
 
   DependencyDescriptorReader descriptor_reader_;
+  Av1OrderChecker order_checker_;
   // From the dependency descriptor of the next payload.
   std::optional<LayerFrame> described_layer_;
   bool has_invalid_descriptor_ = false;
