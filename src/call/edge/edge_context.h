@@ -4,6 +4,7 @@
 #include "cluster/membership/messenger.h"
 #include "media/model/recording_sink.h"
 #include "media/policy/placement_strategy.h"
+#include "media/video_codec/decoder_memory.h"
 #include "pipeline/audio/mix_observer.h"
 #include "pipeline/relay/stream_router.h"
 
@@ -35,6 +36,8 @@ struct EdgeContext {
   std::function<bool(const std::string& recording_id)> has_uncommitted_ledger = nullptr;
   LostSpeechReporter* lost_speech_reporter = nullptr;  // Set by `EdgeService` with `remote_cells`.
   SpeechBuffers* speech_buffers = nullptr;             // Set by `EdgeService`.
+  // Of the decoders for still pictures.
+  std::shared_ptr<DecoderMemory::SharedSize> decoder_memory = std::make_shared<DecoderMemory::SharedSize>();
 };
 
 }  // namespace ronde

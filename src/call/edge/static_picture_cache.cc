@@ -10,32 +10,61 @@ constexpr TimeDelta kKeyframeTimeout = 1500ms;
 // A replay reaches each node in one burst.
 constexpr size_t kMaxByteCount = 1 << 20;
 
+// Beyond these, the frames are decoded in advance. They are given up at twice as many.
+constexpr size_t kMaxUndecodedFrameCount = 1500;
+constexpr size_t kMaxUndecodedByteCount = 4 << 20;
+
 }  // namespace
 
-void StaticPictureCache::AddFrame(const FramePointer& frame) {
+void StaticPictureCache::FrameList::AddFrame(const FramePointer& frame) {
+  frames.push_back(frame);
+  byte_count += frame->payload.size();
+}
+
+void StaticPictureCache::RecordKeyframeRequest(Timestamp now) {
+  request_time_ = request_time_.value_or(now);
+  unanswered_request_time_ = unanswered_request_time_.value_or(now);
+}
+
+// A layer that this node has paused resumes with a keyframe.
+void StaticPictureCache::ObserveSender(const Frame& frame, Timestamp now) {
+  const Timestamp previous_time = std::exchange(frame_time_, now);
+  if (frame.is_keyframe) {
+    has_answered_request_ |= std::exchange(unanswered_request_time_, std::nullopt).has_value();
+  } else if (last_position_) {
+    has_paused_or_ignored_request_ |=
+        now - std::min(previous_time, unanswered_request_time_.value_or(now)) >= kKeyframeTimeout;
+  }
+}
+
+void StaticPictureCache::AddFrame(const FramePointer& frame, Timestamp now,
+                                  const std::shared_ptr<DecoderMemory::SharedSize>& decoder_memory) {
+  ObserveSender(*frame, now);
   request_time_.reset();
   is_still_picture_due_ = false;
   last_position_ = frame->position;
   if (frame->is_keyframe) {
-    frames_.clear();
-    byte_count_ = 0;
-  } else if (frames_.empty()) {
-    return;
+    replay_ = undecoded_ = {};
+    if (decoder_memory) encoder_ = std::make_shared<StillPictureEncoder>(decoder_memory);
   }
-  frames_.push_back(frame);
-  byte_count_ += frame->payload.size();
-  if (byte_count_ > kMaxByteCount || frames_.size() > kMaxReplayedFrameCount) frames_ = {};
+  if (frame->is_keyframe || !replay_.frames.empty()) replay_.AddFrame(frame);
+  if (replay_.Exceeds(kMaxReplayedFrameCount, kMaxByteCount)) replay_ = {};
+  if (encoder_) undecoded_.AddFrame(frame);
+  if (undecoded_.Exceeds(2 * kMaxUndecodedFrameCount, 2 * kMaxUndecodedByteCount)) {
+    undecoded_ = {};
+    encoder_.reset();
+  }
 }
 
 std::optional<std::vector<std::shared_ptr<Frame>>> StaticPictureCache::PollReplay(Timestamp now) {
   if (!request_time_ || now - *request_time_ < kKeyframeTimeout) return std::nullopt;
   request_time_.reset();
-  is_still_picture_due_ = !frames_.empty();
+  is_still_picture_due_ = encoder_ != nullptr;
   std::vector<std::shared_ptr<Frame>> copies;
-  for (const FramePointer& frame : frames_) {
+  for (const FramePointer& frame : replay_.frames) {
     Frame& copy = *copies.emplace_back(std::make_shared<Frame>(*frame));
     copy.is_replayed = true;
-    copy.is_outdated = frame != frames_.back();
+    copy.is_outdated = frame != replay_.frames.back();
     copy.is_delayed = false;
     copy.ingress_time.reset();
   }
@@ -43,18 +72,31 @@ std::optional<std::vector<std::shared_ptr<Frame>>> StaticPictureCache::PollRepla
 }
 
 std::optional<Result<Frame>> StaticPictureCache::PollStillPicture(WorkerPool& worker_pool) {
-  if (!is_still_picture_due_) return std::nullopt;
   if (still_picture_.valid() && still_picture_.wait_for(0s) != std::future_status::ready) return std::nullopt;
-  if (std::exchange(encoded_position_, frames_.back()->position) != frames_.back()->position) {
-    promise_ = std::make_shared<std::promise<Result<Frame>>>();
-    still_picture_ = promise_->get_future();
-    worker_pool.SubmitWork(
-        {.work = [promise = promise_, frames = frames_] { promise->set_value(EncodeStillPicture(frames)); },
-         .is_background = true});
-    return std::nullopt;
+  if (is_still_picture_due_ && encoded_position_ == last_position_) {
+    is_still_picture_due_ = false;
+    return still_picture_.get();
   }
-  is_still_picture_due_ = false;
-  return still_picture_.get();
+  // A browser answers requests and repeats a static picture, so its frames are not worth a decoder.
+  const bool may_need_still_picture = !has_answered_request_ || has_paused_or_ignored_request_;
+  if (is_still_picture_due_ ||
+      (may_need_still_picture && undecoded_.Exceeds(kMaxUndecodedFrameCount, kMaxUndecodedByteCount)))
+    SubmitFrames(worker_pool, /*encodes_picture=*/is_still_picture_due_);
+  return std::nullopt;
+}
+
+void StaticPictureCache::SubmitFrames(WorkerPool& worker_pool, bool encodes_picture) {
+  encoded_position_ = encodes_picture ? last_position_ : std::nullopt;
+  promise_ = std::make_shared<std::promise<std::optional<Result<Frame>>>>();
+  still_picture_ = promise_->get_future();
+  worker_pool.SubmitWork({.work =
+                              [promise = promise_, encoder = encoder_, encodes_picture,
+                               frames = std::exchange(undecoded_, {}).frames] {
+                                encoder->DecodeFrames(frames);
+                                promise->set_value(encodes_picture ? std::optional(encoder->EncodePicture())
+                                                                   : std::nullopt);
+                              },
+                          .is_background = true});
 }
 
 }  // namespace ronde

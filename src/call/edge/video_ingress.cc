@@ -227,9 +227,11 @@ void VideoIngress::HandleFrame(int layer_index, const std::shared_ptr<Frame>& fr
   }
   last_position_ = std::max(last_position_, std::optional(frame->position));
   layer.publication->SendFrame(frame);
+  layer.has_lost_last_frame = false;
   if (std::exchange(layer.stall_end_time, Timestamp::min()) != Timestamp::min()) UpdateSourceStates();
   if (!layer.static_picture) return;
-  layer.static_picture->AddFrame(frame);
+  layer.static_picture->AddFrame(frame, context_.scheduler.GetNow(),
+                                 context_.codec_pool != nullptr ? context_.decoder_memory : nullptr);
   repetition_count_ = 0;
 }
 
@@ -268,16 +270,18 @@ void VideoIngress::SetPublished(bool is_published) {
   UpdateSourceStates();
   for (Layer& layer : layers_) {
     if (layer.static_picture) *layer.static_picture = {};
+    layer.has_lost_last_frame = false;
   }
 }
 
 void VideoIngress::UpdateSourceStates() {
   for (int index = 0; index < std::ssize(layers_); ++index) {
     Layer& layer = layers_[index];
-    const SourceState state{.withdrawn_position = withdrawn_position_,
-                            .is_sender_silent = context_.scheduler.GetNow() < layer.stall_end_time,
-                            .lacks_keyframe = LacksKeyframe(index),
-                            .static_picture = layer.repetition};
+    const SourceState state{
+        .withdrawn_position = withdrawn_position_,
+        .is_sender_silent = layer.has_lost_last_frame || context_.scheduler.GetNow() < layer.stall_end_time,
+        .lacks_keyframe = LacksKeyframe(index),
+        .static_picture = layer.repetition};
     if (std::exchange(layer.source_state, state) != state) layer.publication->SetSourceState(state);
   }
 }
@@ -287,7 +291,8 @@ bool VideoIngress::LacksKeyframe(int layer_index) const {
   const Layer& layer = layers_[GetEncodingIndex(layer_index)];
   if (!layer.unanswered_request_time || !layer.packet_time) return false;
   const Timestamp now = context_.scheduler.GetNow();
-  if (!first_frame_time_) return now - *layer.unanswered_request_time >= kKeyframeTimeout;
+  if (!first_frame_time_ || layers_[layer_index].has_lost_last_frame)
+    return now - *layer.unanswered_request_time >= kKeyframeTimeout;
   return *layer.packet_time - *layer.unanswered_request_time >= kKeyframeTimeout &&
          now - *layer.packet_time < kLossDetectionTime;
 }
@@ -402,8 +407,9 @@ void VideoIngress::HandleKeyframeNeeded(int layer_index) {
   if (layer_index < std::ssize(layers_) && !source_.layers[layer_index].is_available)
     started_layers_ |= 1 << layer_index;
   for (int index = 0; index < std::ssize(layers_); ++index) {
-    if (liveness_timer_.IsRunning() && GetEncodingIndex(index) == layer_index)
-      layers_[index].stall_end_time = context_.scheduler.GetNow() + kLossDetectionTime;
+    if (!liveness_timer_.IsRunning() || GetEncodingIndex(index) != layer_index) continue;
+    layers_[index].stall_end_time = context_.scheduler.GetNow() + kLossDetectionTime;
+    layers_[index].has_lost_last_frame = true;
   }
   RequestKeyframe(layer_index);
 }
@@ -448,7 +454,12 @@ void VideoIngress::SendDueKeyframeRequests() {
     const bool is_due = limiter.PollDueRequest(now);
     if (Layer& layer = layers_[index]; is_due) {
       layer.unanswered_request_time = layer.unanswered_request_time.value_or(now);
-      if (layer.static_picture) layer.static_picture->RecordKeyframeRequest(now);
+      for (int other_index = 0; other_index < std::ssize(layers_); ++other_index) {
+        const Layer& other = layers_[other_index];
+        if (other.static_picture &&
+            (other_index == index || (has_spatial_layers_ && other.publication->HasSubscribers())))
+          other.static_picture->RecordKeyframeRequest(now);
+      }
     }
     if (is_due && connection_.RequestKeyframe(track_index_, index)) {
       if (!has_spatial_layers_) requested_keyframe_layers_ |= 1 << index;

@@ -88,6 +88,8 @@ class VideoIngress {
     std::optional<Timestamp> lag_start_time;
     // Of a screen share: until this time, a frame after the layer's last one may have been lost.
     Timestamp stall_end_time = Timestamp::min();
+    // Of a screen share: packets after the layer's last frame have formed no decodable frame.
+    bool has_lost_last_frame = false;
     SourceState source_state;
   };
 

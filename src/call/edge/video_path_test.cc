@@ -324,6 +324,84 @@ TEST_F(VideoPathTest, SendsAStillPictureToAViewerWhoReturnsToAStaticScreen) {
   EXPECT_EQ(frames.size(), 5);
 }
 
+// A screen with real pictures, whose sender ignores keyframe requests.
+class StaticScreenPathTest : public VideoPathTest {
+ protected:
+  StaticScreenPathTest() {
+    StartSender(SourceKind::kScreen);
+    contexts_[0].codec_pool = &worker_pool_;
+  }
+
+  Frame EncodeSlide(uint8_t luma) {
+    const Image image(720, 720);
+    FillImage(image.GetView(), {luma});
+    return *encoder_.EncodeImage(image.GetView(), {}, false);
+  }
+
+  void SendFrame(Frame frame) {
+    world_.RunFor(100ms);
+    frame.epoch = Epoch{1};
+    frame.position = {1, CaptureTime(world_.GetNow().time_since_epoch())};
+    for (int index = 0; index < kMaxSimulcastLayers; ++index)
+      ingress_->HandleFrame(index, std::make_shared<Frame>(frame), world_.GetNow());
+  }
+
+  static int DecodeLastLuma(const Viewer& viewer) {
+    const std::unique_ptr<ImageDecoder> decoder = CreateVp8Decoder();
+    int luma = -1;
+    for (const auto& sent : viewer.connection.sent_frames)
+      luma = (*decoder->DecodeFrame(sent.frame->payload))->GetView().GetPixel(99, 99).y;
+    return luma;
+  }
+
+  InlineWorkerPool worker_pool_;
+  ImageEncoder encoder_{Codec::kVp8, {720, 720, 5, 1, DataRate::FromKbps(720)}};
+};
+
+TEST_F(StaticScreenPathTest, ShowsTheLastSlideAfterAnyNumberOfBytesSinceTheKeyframe) {
+  int luma = 40;
+  for (const int frame_count : {20, 200}) {
+    for (int index = 0; index < frame_count; ++index) {
+      Frame frame = EncodeSlide(luma);
+      frame.payload.resize(100'000);
+      SendFrame(std::move(frame));
+    }
+    SendFrame(EncodeSlide(luma += 40));
+    const Viewer& viewer = AddViewer(720);
+    world_.RunFor(4s);
+    EXPECT_NEAR(DecodeLastLuma(viewer), luma, 10) << frame_count;
+    viewers_.clear();
+  }
+}
+
+TEST_F(StaticScreenPathTest, ReplacesALastSlideThatTheViewerCannotDecode) {
+  const Viewer& viewer = AddViewer(720);
+  SendFrame(EncodeSlide(40));
+  Frame slide = EncodeSlide(80);
+  // The viewer has not received the frame that this one names as its reference.
+  slide.references[0] = slide.sequence++;
+  SendFrame(std::move(slide));
+  world_.RunFor(1s);
+  ASSERT_NEAR(DecodeLastLuma(viewer), 40, 10);
+  world_.RunFor(4s);
+  EXPECT_NEAR(DecodeLastLuma(viewer), 80, 10);
+}
+
+TEST_F(StaticScreenPathTest, FlagsTheScreenFromTheLossOfItsLastSlideUntilItsNextFrame) {
+  const auto subscription = routers_[1].Subscribe(ingress_->GetSource().GetLayerLocation(0), {});
+  ingress_->SetPublished(true);
+  SendFrame(EncodeSlide(40));
+  world_.RunFor(1s);
+  ingress_->HandleKeyframeNeeded(0);
+  world_.RunFor(60s);
+  EXPECT_TRUE(subscription->GetSourceState().is_sender_silent);
+  EXPECT_TRUE(subscription->GetSourceState().lacks_keyframe);
+  SendPictures(1);
+  world_.RunFor(1s);
+  EXPECT_FALSE(subscription->GetSourceState().is_sender_silent);
+  EXPECT_FALSE(subscription->GetSourceState().lacks_keyframe);
+}
+
 TEST_F(VideoPathTest, TellsOtherNodesWhenTheSenderOfAScreenIsSilent) {
   StartSender(SourceKind::kScreen);
   const auto subscription = routers_[1].Subscribe(ingress_->GetSource().GetLayerLocation(0), {});

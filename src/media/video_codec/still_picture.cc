@@ -2,8 +2,10 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <cmath>
+
 #include "media/video_codec/color_conversion.h"
-#include "media/video_codec/image_decoder.h"
 #include "media/video_codec/image_encoder.h"
 
 namespace ronde {
@@ -18,44 +20,46 @@ constexpr int kFrameRate = 5;
 constexpr int kPixelsPerKbps = 500;
 constexpr int kMinKbps = 300;
 
-Result<ImagePointer> DecodeLastImage(std::span<const FramePointer> frames) {
-  const std::unique_ptr<ImageDecoder> decoder = CreateImageDecoder(frames.front()->codec);
-  ImagePointer last_image;
-  for (const FramePointer& frame : frames) {
-    const Result<ImagePointer> image = decoder->DecodeFrame(frame->payload);
-    if (!image) return image.GetError();
-    // A hidden frame has no image whose size could be checked.
-    if (!*image && decoder->GetFramePixelCount() > 2 * kMaxPixelCount) {
-      return Error{ErrorCode::kInvalidArgument,
-                   fmt::format("a hidden frame has pixel_count={}", decoder->GetFramePixelCount())};
-    }
-    if (!*image) continue;
-    const ImageView& view = (*image)->GetView();
-    if (std::min(view.width, view.height) < kMinDimension ||
-        std::max(view.width, view.height) > kMaxDimension || view.width * view.height > kMaxPixelCount) {
-      return Error{ErrorCode::kInvalidArgument,
-                   fmt::format("width={} and height={} must be {} to {}, with at most {} pixels", view.width,
-                               view.height, kMinDimension, kMaxDimension, kMaxPixelCount)};
-    }
-    last_image = *image;
-  }
-  if (last_image) return last_image;
-  return Error{ErrorCode::kDataCorrupted,
-               fmt::format("frame_count={} frames show no picture", frames.size())};
+Rectangle FitToEncoders(int width, int height) {
+  const double scale = std::min(
+      {1.0, 1.0 * kMaxDimension / std::max(width, height), std::sqrt(1.0 * kMaxPixelCount / width / height)});
+  const auto scale_side = [scale](int size) {
+    return std::max(kMinDimension, RoundDownToEven(static_cast<int>(size * scale)));
+  };
+  const auto align_side = [](int size) { return (size + 15) & ~15; };
+  const Rectangle area{0, 0, scale_side(width), scale_side(height)};
+  if (align_side(area.width) * align_side(area.height) <= kMaxPixelCount) return area;
+  return {0, 0, area.width & ~15, area.height & ~15};
 }
 
 }  // namespace
 
-Result<Frame> EncodeStillPicture(std::span<const FramePointer> frames) {
-  const Result<ImagePointer> decoded = DecodeLastImage(frames);
-  if (!decoded) return decoded.GetError();
-  const ImageView& source = (*decoded)->GetView();
-  const Rectangle area{0, 0, RoundDownToEven(source.width), RoundDownToEven(source.height)};
-  const Image image(area.width, area.height);
-  ScaleImage(source.Crop(area), image.GetView());
-  ConvertToBt601(image.GetView(), (*decoded)->GetProperties());
+void StillPictureEncoder::DecodeFrames(std::span<const FramePointer> frames) {
+  for (const FramePointer& frame : frames) {
+    if (!last_image_) return;
+    if (!decoder_) decoder_ = CreateImageDecoder(frame->codec);
+    Result<ImagePointer> image = decoder_->DecodeFrame(frame->payload, &memory_);
+    last_frame_ = frame;
+    if (!image || *image) last_image_ = std::move(image);
+    if (!last_image_) decoder_.reset();
+  }
+}
 
-  const Frame& last_frame = *frames.back();
+Result<Frame> StillPictureEncoder::EncodePicture() const {
+  if (!last_image_) return last_image_.GetError();
+  if (!*last_image_) return Error{ErrorCode::kDataCorrupted, "the frames show no picture"};
+  const ImageView& source = (*last_image_)->GetView();
+  if (std::min(source.width, source.height) < kMinDimension) {
+    return Error{ErrorCode::kInvalidArgument, fmt::format("width={} and height={} must be at least {}",
+                                                          source.width, source.height, kMinDimension)};
+  }
+  const Rectangle area = FitToEncoders(source.width, source.height);
+  const Image image(area.width, area.height);
+  ScaleImage(source.Crop({0, 0, RoundDownToEven(source.width), RoundDownToEven(source.height)}),
+             image.GetView());
+  ConvertToBt601(image.GetView(), (*last_image_)->GetProperties());
+
+  const Frame& last_frame = *last_frame_;
   const Codec codec = last_frame.codec == Codec::kH264 ? Codec::kH264 : Codec::kVp8;
   const VideoFormat format{static_cast<uint16_t>(area.width), static_cast<uint16_t>(area.height), kFrameRate,
                            1,

@@ -11,6 +11,27 @@
 namespace ronde {
 namespace {
 
+Result<Frame> EncodeStillPicture(std::span<const FramePointer> frames) {
+  StillPictureEncoder encoder(std::make_shared<DecoderMemory::SharedSize>());
+  for (const FramePointer& frame : frames) encoder.DecodeFrames({&frame, 1});
+  return encoder.EncodePicture();
+}
+
+TEST(StillPictureTest, ScalesAPictureThatExceedsTheEncoders) {
+  for (const auto& [width, height] :
+       {std::pair<uint16_t, uint16_t>{5120, 2880}, {5120, 1440}, {3840, 2456}}) {
+    const Image image(width, height);
+    FillImage(image.GetView(), {120});
+    ImageEncoder encoder(Codec::kVp8, {width, height, 5, 1, DataRate::FromKbps(4000)});
+    const FramePointer source = std::make_shared<Frame>(*encoder.EncodeImage(image.GetView(), {}, false));
+    const Result<Frame> frame = EncodeStillPicture({&source, 1});
+    ASSERT_TRUE(frame) << width;
+    EXPECT_NEAR(1.0 * frame->width / frame->height, 1.0 * width / height, 0.02);
+    EXPECT_LE((frame->width + 15) / 16 * ((frame->height + 15) / 16), 4096 * 2304 / 256);
+    EXPECT_NEAR((*CreateVp8Decoder()->DecodeFrame(frame->payload))->GetView().GetPixel(999, 999).y, 120, 5);
+  }
+}
+
 TEST(StillPictureTest, ShowsTheLastPictureToANewDecoder) {
   for (const Codec codec : {Codec::kVp8, Codec::kH264}) {
     const Image image(1920, 1080);

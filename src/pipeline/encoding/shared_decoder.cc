@@ -19,6 +19,8 @@ constexpr size_t kMaxQueuedFrames = 30;
 // undecodable.
 constexpr TimeDelta kUndecodableTimeout = 2s;
 constexpr TimeDelta kDecodabilityCheckInterval = 500ms;
+// Frames of two layers whose capture times differ by less than this show the same picture.
+constexpr TimeDelta kSamePictureMargin = 4ms;
 // It covers 4K at 60 frames/s. The frames of a faster source wait, after a burst of this duration.
 constexpr int64_t kMaxPixelsPerSecond = 700'000'000;
 constexpr TimeDelta kMaxPixelBurst = 1s;
@@ -126,16 +128,30 @@ class SharedDecoder {
     switcher_.SetTarget(target);
   }
 
+  // Whether the last frame that a static screen has announced is missing here.
+  bool LacksStaticPicture() const {
+    const SourceState state = GetSourceState();
+    if (!state.static_picture || state.static_picture->frame_position <= state.withdrawn_position)
+      return false;
+    FramePosition position = state.static_picture->frame_position;
+    position.capture_time -= kSamePictureMargin;
+    return switcher_.GetLastPosition() < position;
+  }
+
   void CheckDecodability() {
     const Timestamp now = environment_.scheduler.GetNow();
     const bool has_lasting_error = first_error_ && now - first_error_->time >= kUndecodableTimeout;
     const bool lacks_keyframe =
         GetSourceState().lacks_keyframe && now - last_image_time_ >= kUndecodableTimeout;
-    if (!has_lasting_error && !lacks_keyframe) return undecodable_time_.reset();
+    if (!LacksStaticPicture()) static_picture_time_ = now;
+    const bool lacks_static_picture =
+        now - static_picture_time_ >= kUndecodableTimeout + kDecodabilityCheckInterval;
+    if (!has_lasting_error && !lacks_keyframe && !lacks_static_picture) return undecodable_time_.reset();
     const std::string cause =
-        has_lasting_error
-            ? first_error_->cause
-            : fmt::format("no complete keyframe of at most max_frame_size={} bytes arrives", kMaxFrameSize);
+        has_lasting_error ? first_error_->cause
+        : lacks_keyframe
+            ? fmt::format("no complete keyframe of at most max_frame_size={} bytes arrives", kMaxFrameSize)
+            : "the static screen ignores keyframe requests, and its node has no still picture";
     if (!undecodable_time_) {
       undecodable_time_ = has_lasting_error ? first_error_->time : last_image_time_;
       environment_.counters.Increment("encoding_undecodable_sources");
@@ -228,6 +244,8 @@ class SharedDecoder {
   StreamLocation location_;  // Of the target.
   // Or when this object was created.
   Timestamp last_image_time_;
+  // When `LacksStaticPicture` was last false.
+  Timestamp static_picture_time_ = environment_.scheduler.GetNow();
   // Since the last image.
   std::optional<DecodeError> first_error_;
   std::optional<Timestamp> undecodable_time_;

@@ -328,6 +328,26 @@ TEST_F(SoftwareEncoderTest, ReportsAnUndecodableSourceToItsSenderTheTileAndTheRe
   EXPECT_FALSE(cluster.recordings[0].undecodable_time);
 }
 
+TEST_F(SoftwareEncoderTest, ReportsAStaticPictureThatDoesNotArrive) {
+  PatternSender& sender = AddSender();
+  request.tiles = {sender.source};
+  WatchRendition(request);
+  cluster.world.RunFor(500ms);
+  sender.is_sending = false;
+  const auto announce_picture = [&](CaptureTime capture_time) {
+    const FramePosition position{.capture_time = capture_time};
+    sender.SetSourceState({.static_picture = {{position, position}}});
+    for (int count = 0; count < 4; ++count) {
+      cluster.StartRendition(1, request);
+      cluster.world.RunFor(1s);
+    }
+  };
+  announce_picture(CaptureTime());
+  EXPECT_THAT(sender.decode_errors, testing::IsEmpty());
+  announce_picture(CaptureTime(1'000'000h));
+  EXPECT_THAT(sender.decode_errors, testing::Contains(testing::HasSubstr("no still picture")));
+}
+
 TEST_F(SoftwareEncoderTest, ReportsALackOfKeyframesOnlyWithoutImages) {
   PatternSender& sender = AddSender();
   request.tiles = {sender.source};

@@ -252,6 +252,8 @@ void StreamSwitcher::DeliverFrame(const FramePointer& frame) {
 
 void StreamSwitcher::DeliverDecodableFrame(const FramePointer& frame) {
   if (!IsAfterLastPosition(frame->position, {}) || !decodability_.IsDecodable(*frame)) {
+    // If this is the last frame of a static screen, only a still picture can replace it.
+    needs_repetition_ |= IsAfterLastPosition(frame->position, {});
     // An upper temporal layer recovers by itself at its next sync frame. A still picture follows a replay.
     if (frame->temporal_layer == 0 && !pending_ && (!frame->is_replayed || decodability_.HasReference()))
       current_->subscription->RequestKeyframe();
