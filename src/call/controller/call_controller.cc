@@ -187,6 +187,7 @@ Result<EdgeReportResponse> CallController::ApplyReport(NodeIdentity edge_node, E
   const size_t evicted_count = std::erase_if(report.participants, [&](const Participant& participant) {
     return settings_.FindEviction(participant).has_value();
   });
+  if (report.data_log) ExchangeDataLogs(edge_node, *std::move(report.data_log));
   Edge& edge = edges_[edge_node];
   if (!edge.report_time || *edge.report_time <= report.send_time) {
     edge = {report.send_time, now + kSilentEdgeTimeout, std::move(report.demanded_renditions)};
@@ -219,11 +220,26 @@ Result<EdgeReportResponse> CallController::ApplyReport(NodeIdentity edge_node, E
   return response;
 }
 
+// The previous controller may have reached only some edges. No new message is published before all have
+// reported, so the others get the missing ones in order.
+void CallController::ExchangeDataLogs(NodeIdentity edge_node, std::vector<DataBatch> batches) {
+  const Timestamp now = context_.scheduler.GetNow();
+  const uint64_t first_new_index = data_log_.GetEndIndex();
+  for (DataLog::Entry& entry : DataLog::ReadBatches(std::move(batches), now))
+    data_log_.AddEntry(std::move(entry));
+  if (data_log_.GetBeginIndex() == data_log_.GetEndIndex()) return;
+  context_.messenger.Send(edge_node.id, DataLogDelivery{call_id_, data_log_.CreateBatches(now)});
+  if (first_new_index == data_log_.GetEndIndex()) return;
+  context_.messenger.SendToMany(ListReportingEdges(),
+                                DataLogDelivery{call_id_, data_log_.CreateBatches(now, first_new_index)});
+}
+
 void CallController::ApplyConnections(NodeIdentity edge_node, EdgeReport& report,
                                       EdgeReportResponse& response) {
   ConnectionGenerations& superseded = response.superseded_generations;
   std::erase_if(report.participants, [&](const Participant& participant) {
     coordinator_.CheckSequence(participant.session_number);
+    max_session_number_ = std::max(max_session_number_, participant.session_number);
     CallCoordinator::Verdict verdict = coordinator_.JudgeSession(participant);
     // Without the record, only the predecessor's state shows that a resumed session is open.
     if (verdict == CallCoordinator::Verdict::kAccepted && coordinator_.FindRecord() == nullptr &&
@@ -273,8 +289,10 @@ void CallController::AdoptState(const CallState& state, TimeDelta age) {
                             state.version >= static_cast<uint64_t>(creation_time_.time_since_epoch().count());
   if (is_own_state || !IsInRecoveryPeriod()) return;
   const Edge adopted_edge{.expiry_time = creation_time_ + kResumeGracePeriod};
-  for (const Participant* participant : state.ListParticipants())
+  for (const Participant* participant : state.ListParticipants()) {
     edges_.try_emplace(participant->edge_node, adopted_edge);
+    max_session_number_ = std::max(max_session_number_, participant->session_number);
+  }
   for (const NodeIdentity& node : state.edge_nodes) {
     if (!context_.membership.IsRevoked(node)) edges_.try_emplace(node, adopted_edge);
   }
@@ -355,6 +373,10 @@ Status CallController::PublishData(const DataMessage& message) {
   data_sequence_number_ =
       std::max<uint64_t>(data_sequence_number_ + 1, context_.scheduler.GetNow().time_since_epoch().count());
   delivery.message.sequence_number = data_sequence_number_;
+  const CallRecord* record = coordinator_.FindRecord();
+  delivery.message.max_session_number =
+      std::max(max_session_number_, record != nullptr ? record->head.sequence : 0);
+  data_log_.AddEntry(data_log_.CreateLiveEntry(delivery.message, settings_, context_.scheduler.GetNow()));
   context_.messenger.SendToMany(ListReportingEdges(), delivery);
   return kOk;
 }
@@ -433,6 +455,7 @@ CallDescription CallController::DescribeCall(const DescribeCallRequest& request)
 bool CallController::RunMaintenance(UnconfirmedEdgeTracker& unconfirmed_edge_tracker) {
   if (!is_ready_) return true;
   const Timestamp now = context_.scheduler.GetNow();
+  data_log_.RemoveExpiredEntries(now);
   std::erase_if(edges_, [&](const auto& entry) {
     // Adoption relies on knowing which edges have reported, the empty ones included.
     if (entry.second.expiry_time > now || (IsInRecoveryPeriod() && roster_.GetParticipantCount() > 0))

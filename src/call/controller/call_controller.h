@@ -81,6 +81,7 @@ class CallController {
   // Fails until each edge of the previous controller has reported, has expired or is revoked.
   Status CheckEdgesKnown() const;
   Result<EdgeReportResponse> ApplyReport(NodeIdentity edge_node, EdgeReport report);
+  void ExchangeDataLogs(NodeIdentity edge_node, std::vector<DataBatch> batches);
   // Updates the roster. Moves the connections that it does not accept from `report` to `response`.
   void ApplyConnections(NodeIdentity edge_node, EdgeReport& report, EdgeReportResponse& response);
   std::vector<ParticipantId> ListEndedSessions(const CallState& state) const;
@@ -119,6 +120,9 @@ class CallController {
   DataLimiter server_data_limiter_;
   uint64_t data_sequence_number_ = 0;
   RecentMessageIds server_message_ids_;
+  DataLog data_log_;
+  // Of the participants that the edges have reported or handed over.
+  uint64_t max_session_number_ = 0;
 
   Timestamp h264_end_time_ = Timestamp::min();
   Timestamp speaker_change_time_;

@@ -3,7 +3,7 @@
 #include <deque>
 
 #include "call/edge/edge_context.h"
-#include "call/protocol/data_message.h"
+#include "call/protocol/data_log.h"
 #include "call/protocol/recent_message_ids.h"
 
 namespace ronde {
@@ -15,21 +15,21 @@ class DataSequence {
  public:
   // `context` must outlive this object.
   DataSequence(const EdgeContext& context, CallId call_id, NodeIdentity controller,
-               std::function<void(const DataMessage&)> on_message);
+               std::function<void(const DataLog::Entry&)> on_message);
 
   // `controller` is the one to which this edge reports.
-  void AddMessage(NodeIdentity sender, const DataMessage& message, NodeIdentity controller);
+  void AddMessage(NodeIdentity sender, const DataLog::Entry& entry, NodeIdentity controller);
 
  private:
   void PassWaitingMessages();
-  void PassMessage(const DataMessage& message);
+  void PassMessage(const DataLog::Entry& entry);
 
   const EdgeContext& context_;
   const CallId call_id_;
-  const std::function<void(const DataMessage&)> on_message_;
+  const std::function<void(const DataLog::Entry&)> on_message_;
   NodeIdentity sender_;
   // Not empty while `sender_` is being flushed.
-  std::deque<std::pair<NodeIdentity, DataMessage>> waiting_messages_;
+  std::deque<std::pair<NodeIdentity, DataLog::Entry>> waiting_messages_;
   RecentMessageIds server_message_ids_;
   CallbackGuard guard_;
 };

@@ -20,9 +20,6 @@ constexpr double kMaxPrefetchedFrameRate = 15;
 constexpr size_t kReplayAllowancePerParticipant = 40;
 constexpr size_t kMaxReplayAllowance = 10 * kReplayAllowancePerParticipant;
 constexpr TimeDelta kDataTimeout = 2s;
-constexpr size_t kMaxHeldMessageCount = 1000;
-// A connection gets them in one burst, which must stay below the limit of its unsent messages.
-constexpr size_t kMaxHandoverMessageCount = 100;
 // Outlasts the interval between two reports and the failover of a controller.
 constexpr TimeDelta kOrphanTimeout = 3s;
 
@@ -66,7 +63,9 @@ bool EdgeCall::AddMember(const Participant& participant, Member& member, bool is
   local = {.participant = participant,
            .member = &member,
            .entry_time = context_.scheduler.GetNow(),
-           .is_handover_pending = is_handover};
+           .is_handover_pending = is_handover,
+           .first_data_index = data_log_.GetEndIndex()};
+  ScheduleDataDelivery();
   if (participants_.size() == 1) UpdateAudio();
   if (participants_.size() > max_participant_count_) {
     replay_allowance_ = std::min(replay_allowance_ + kReplayAllowancePerParticipant, kMaxReplayAllowance);
@@ -93,9 +92,7 @@ void EdgeCall::CommitHandover(const Participant& participant) {
     local->is_handover_pending = false;
     if (!local->is_admitted) AdmitIfListed(*local);
     if (local->is_admitted && local->member != nullptr) local->member->HandleAdmission();
-    for (const auto& message : std::exchange(local->handover_messages, {})) {
-      if (local->MayReceive(message->GetValue())) local->member->GetObserver().HandleData(*message);
-    }
+    ScheduleDataDelivery();
   }
   controller_link_.ScheduleReport();
 }
@@ -183,6 +180,7 @@ void EdgeCall::ApplyAcceptance(LocalParticipant& local) {
   if (local.is_accepted || local.is_superseded || FindEviction(local.participant) || !PrepareHandover(local))
     return;
   local.is_accepted = true;
+  ScheduleDataDelivery();
   if (!std::exchange(local.is_admitted, true) && local.member != nullptr) local.member->HandleAdmission();
 }
 
@@ -421,37 +419,55 @@ void EdgeCall::HandleMembershipChange() {
   session_link_.HandleMembershipChange();
 }
 
-void EdgeCall::HandleLeaseRenewal() {
-  for (const DataMessage& message : std::exchange(held_messages_, {})) DeliverData(message);
+void EdgeCall::HandleLeaseRenewal() { DeliverData(); }
+
+// An edge that is not tracked may have missed earlier messages. Its next report fetches all of them in order.
+void EdgeCall::HandleDelivery(NodeIdentity sender, const DataMessage& message) {
+  if (!controller_link_.IsTracked()) return;
+  data_sequence_.AddMessage(sender,
+                            data_log_.CreateLiveEntry(message, GetSettings(), context_.scheduler.GetNow()),
+                            controller_link_.GetController());
+}
+
+void EdgeCall::HandleLogDelivery(NodeIdentity sender, std::vector<DataBatch> batches) {
+  for (const DataLog::Entry& entry : DataLog::ReadBatches(std::move(batches), context_.scheduler.GetNow()))
+    data_sequence_.AddMessage(sender, entry, controller_link_.GetController());
+}
+
+void EdgeCall::AddDataEntry(const DataLog::Entry& entry) {
+  const uint64_t end_index = data_log_.GetEndIndex();
+  data_log_.AddEntry(entry);
+  if (data_log_.GetEndIndex() != end_index) DeliverData();
+}
+
+void EdgeCall::ScheduleDataDelivery() {
+  if (data_log_.GetBeginIndex() != data_log_.GetEndIndex()) data_timer_.StartAfter({});
 }
 
 // A node whose lease returns was not revoked, so no removal was confirmed without it.
-void EdgeCall::DeliverData(const DataMessage& message) {
-  if (controller_link_.IsInterrupted()) return context_.counters.Increment("edge_dropped_data_messages");
-  if (!held_messages_.empty() || !CheckRecentLease(context_.membership, context_.scheduler.GetNow())) {
-    if (held_messages_.size() == kMaxHeldMessageCount)
-      return context_.counters.Increment("edge_dropped_data_messages");
-    return held_messages_.push_back(message);
-  }
-  const auto broadcast = std::make_shared<const Broadcast<DataMessage>>(message);
+void EdgeCall::DeliverData() {
+  const uint64_t end_index = data_log_.GetEndIndex();
+  if (data_log_.GetBeginIndex() == end_index || controller_link_.IsInterrupted() ||
+      !CheckRecentLease(context_.membership, context_.scheduler.GetNow()))
+    return;
+  std::map<uint64_t, Broadcast<DataMessage>> broadcasts;
   for (auto& [participant_id, local] : participants_) {
-    if (!local.MayReceive(message)) continue;
-    if (!local.is_handover_pending) {
-      local.member->GetObserver().HandleData(*broadcast);
-      continue;
+    if (!local.IsReadyForData()) continue;
+    const uint64_t next_index = std::exchange(local.next_data_index, end_index);
+    for (uint64_t index = std::max(next_index, data_log_.GetBeginIndex()); index < end_index; ++index) {
+      const DataLog::Entry& entry = data_log_.GetEntry(index);
+      if (local.MayReceive(entry, index))
+        local.member->GetObserver().HandleData(broadcasts.try_emplace(index, entry.message).first->second);
     }
-    if (local.handover_messages.size() == kMaxHandoverMessageCount)
-      local.handover_messages.erase(local.handover_messages.begin());
-    local.handover_messages.push_back(broadcast);
   }
 }
 
-bool EdgeCall::LocalParticipant::MayReceive(const DataMessage& message) const {
-  const bool is_recipient =
-      message.recipients.empty() || std::ranges::count(message.recipients, participant.identity) > 0;
-  return is_recipient && IsInside() && !is_superseded && participant.id != message.sender_id &&
-         // Captions reveal what is said.
-         (!message.server_message_id || member->GetAccess().Allows(Permission::kSubscribe));
+// The participant needs the right both now and at the time of the message.
+bool EdgeCall::LocalParticipant::MayReceive(const DataLog::Entry& entry, uint64_t index) const {
+  const bool had_joined = (entry.is_live && index >= first_data_index) ||
+                          participant.GetSessionOrder() <= entry.message.max_session_number;
+  return had_joined && IsDataRecipient(entry.message, participant, member->GetAccess()) &&
+         IsDataRecipient(entry.message, participant, entry.settings->GetAccess(participant));
 }
 
 void EdgeCall::FillReport(EdgeReport& report) {
@@ -484,6 +500,9 @@ void EdgeCall::FillReport(EdgeReport& report) {
   for (const auto& [key, count] : rendition_demand_counts_) report.demanded_renditions.insert(key);
   report.has_pending_join =
       HasPendingJoins() && context_.membership.IsRemote(controller_link_.GetControllerId());
+  data_log_.RemoveExpiredEntries(report.send_time);
+  if (report.NeedsState() && !(controller_link_.IsAttached() && controller_link_.IsTracked()))
+    report.data_log = data_log_.CreateBatches(report.send_time);
   report.speech = GetSpeechStatus();
   if (context_.membership.IsRemote(controller_link_.GetControllerId()))
     report.edge_time = context_.scheduler.GetWallTime();

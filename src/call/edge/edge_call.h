@@ -111,9 +111,8 @@ class EdgeCall {
 
   // `callback` gets the controller's answer, or runs at once if this node refuses the message.
   void PublishData(DataMessage message, const std::function<void(Status)>& callback);
-  void HandleDelivery(NodeIdentity sender, const DataMessage& message) {
-    data_sequence_.AddMessage(sender, message, controller_link_.GetController());
-  }
+  void HandleDelivery(NodeIdentity sender, const DataMessage& message);
+  void HandleLogDelivery(NodeIdentity sender, std::vector<DataBatch> batches);
   void HandleLeaseRenewal();
   void HandleMembershipChange();
 
@@ -172,12 +171,16 @@ class EdgeCall {
     bool may_publish_microphone = false;  // As of the last report with a member.
     // While connected, a sample that is not reported yet. Afterwards, the final one.
     std::optional<ConnectionQuality> quality;
-    // Of a pending handover. The client closes its previous connection while they can be in flight there.
-    std::vector<std::shared_ptr<const Broadcast<DataMessage>>> handover_messages;
+    // The end of `data_log_` at the start of the connection, and the first entry that was not offered to it.
+    uint64_t first_data_index = 0;
+    uint64_t next_data_index = 0;
 
     // Whether it may be told of the call's participants.
     bool IsInside() const { return member != nullptr && is_admitted && !member->GetAccess().is_waiting; }
-    bool MayReceive(const DataMessage& message) const;
+    bool IsReadyForData() const {
+      return member != nullptr && is_admitted && !is_superseded && !is_handover_pending;
+    }
+    bool MayReceive(const DataLog::Entry& entry, uint64_t index) const;
   };
   struct Standby {
     Participant participant;
@@ -193,8 +196,10 @@ class EdgeCall {
   bool PrepareHandover(LocalParticipant& local);
   void AdmitIfListed(LocalParticipant& local);
   void HandleAcceptance(const ConnectionGenerations& generations);
-  // Sends the message to its local recipients, or holds it while this node has no lease.
-  void DeliverData(const DataMessage& message);
+  void AddDataEntry(const DataLog::Entry& entry);
+  // Sends each local participant the entries that it has yet to get, unless this node has no lease.
+  void DeliverData();
+  void ScheduleDataDelivery();
   void FillReport(EdgeReport& report);
   SpeechStatus GetSpeechStatus();
   void HandleStateChange(const CallState& previous_state);
@@ -227,7 +232,7 @@ class EdgeCall {
   bool is_exit_near_ = false;
   bool is_silent_before_exit_ = false;
   DataSequence data_sequence_{context_, call_id_, controller_link_.GetController(),
-                              std::bind_front(&EdgeCall::DeliverData, this)};
+                              std::bind_front(&EdgeCall::AddDataEntry, this)};
   // Three intervals of `SampleQuality`.
   PauseDetector pause_detector_{1500ms};
   Timestamp acknowledgement_time_ = Timestamp::min();
@@ -243,7 +248,8 @@ class EdgeCall {
   Timer settings_timer_;
   Timer handover_timer_{context_.scheduler, [this] { AdmitPreparedHandovers(); }};
   Timer switch_timer_{context_.scheduler, [this] { ApplySwitch(); }};
-  std::vector<DataMessage> held_messages_;
+  DataLog data_log_;
+  Timer data_timer_{context_.scheduler, [this] { DeliverData(); }};
   std::vector<SourceId> late_tiles_;
   Timestamp next_sample_time_;
   DataLimiter data_limiter_;

@@ -81,6 +81,11 @@ EdgeService::EdgeService(const EdgeContext& context, OverloadControl& overload, 
             const auto call = calls_.find(delivery.call_id);
             if (call != calls_.end()) call->second.HandleDelivery(sender, delivery.message);
           })),
+      data_log_handler_(context.messenger.RegisterHandler<DataLogDelivery>(
+          [this](const MessageSender& sender, DataLogDelivery delivery) {
+            const auto call = calls_.find(delivery.call_id);
+            if (call != calls_.end()) call->second.HandleLogDelivery(sender, std::move(delivery.batches));
+          })),
       description_handler_(context.messenger.RegisterRequestHandler<DescribeSubscribersRequest>(
           [this](const MessageSender&, const DescribeSubscribersRequest& request, const auto& responder) {
             const auto call = calls_.find(request.call_id);

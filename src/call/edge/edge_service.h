@@ -63,6 +63,7 @@ class EdgeService {
   Registration refusal_handler_;
   Registration state_handler_;
   Registration data_handler_;
+  Registration data_log_handler_;
   Registration description_handler_;
   Registration coverage_handler_;
   Registration presence_handler_;

@@ -27,6 +27,12 @@ struct SourceDeclaration {
   bool is_measured = false;
 };
 
+// The `sequence` of the last data message that a client has received.
+struct DataPosition {
+  std::string sequencer;
+  uint64_t number = 0;
+};
+
 struct ResumeRequest {
   std::string token;
   uint32_t connection_generation = 0;
@@ -35,6 +41,7 @@ struct ResumeRequest {
   bool is_handover = false;
   // The connection stays idle until `switch`.
   bool is_standby = false;
+  DataPosition last_data;
 };
 
 struct JoinRequest {
@@ -85,6 +92,7 @@ struct SwitchRequest {
   SwitchState state;
   // As in `ResumeRequest`.
   bool is_handover = false;
+  DataPosition last_data;
 };
 
 }  // namespace ronde

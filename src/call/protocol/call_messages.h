@@ -6,6 +6,7 @@
 
 #include "call/protocol/call_settings.h"
 #include "call/protocol/connection_quality.h"
+#include "call/protocol/data_log.h"
 #include "call/protocol/remote_lease.h"
 #include "cluster/membership/message.h"
 #include "media/model/recording_sink.h"
@@ -88,13 +89,15 @@ struct EdgeReport {
   SpeechStatus speech;
   // For a controller in another cell: the clock of `Participant::join_time` at `send_time`.
   std::optional<WallTime> edge_time;
+  // Set while the edge may have missed a DataDelivery of this controller, which then sends its own log.
+  std::optional<std::vector<DataBatch>> data_log;
 
   bool NeedsState() const { return !participants.empty() || !pending_handovers.empty() || has_pending_join; }
 
   RONDE_SERIALIZE(call_id, send_time, participants, demanded_renditions, state_version, previous_state,
                   settings_version, previous_settings, needs_h264_cameras, composite_viewers,
                   pending_handovers, loss_ages, reserved_field, acknowledgement_age, unadmitted_ids,
-                  has_pending_join, quality_samples, accepts_settings_patch, speech, edge_time)
+                  has_pending_join, quality_samples, accepts_settings_patch, speech, edge_time, data_log)
 };
 
 // From a controller to a listed edge that has not reported. The edge sends a report.

@@ -30,9 +30,11 @@ struct DataMessage {
   uint64_t sequence_number = 0;
   // Set only for a message of the server API, which has no sender. Its repetitions have the same value.
   std::optional<uint64_t> server_message_id;
+  // Set by the controller. No later session existed when it sent the message.
+  uint64_t max_session_number = 0;
 
   RONDE_SERIALIZE(sender_id, sender_identity, sender_name, topic, payload, recipients, sequencer,
-                  sequence_number, server_message_id)
+                  sequence_number, server_message_id, max_session_number)
 };
 
 // From the sender's edge to the controller, which puts the call's messages in one order.

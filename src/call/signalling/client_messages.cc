@@ -81,6 +81,13 @@ SourcePositions ReadPositions(const JsonReader& reader) {
   return positions;
 }
 
+DataPosition ReadLastData(const JsonReader& message) {
+  if (!message.HasField("last_data")) return {};
+  const JsonReader reader = message.ReadObject("last_data");
+  return {reader.ReadString("sequencer"),
+          static_cast<uint64_t>(reader.ReadInteger("number", 0, kMaxExactInteger))};
+}
+
 JoinRequest ReadJoin(const JsonReader& reader) {
   if (reader.ReadInteger("version", 0, INT32_MAX) != kSignallingVersion) {
     reader.RejectField("version", fmt::to_string(kSignallingVersion));
@@ -90,8 +97,10 @@ JoinRequest ReadJoin(const JsonReader& reader) {
     const JsonReader resume = reader.ReadObject("resume");
     join.resume = {resume.ReadString("token"),
                    static_cast<uint32_t>(resume.ReadInteger("generation", 2, kMaxGeneration)),
-                   ReadPositions(resume), resume.ReadBoolean("handover", false),
-                   resume.ReadBoolean("standby", false)};
+                   ReadPositions(resume),
+                   resume.ReadBoolean("handover", false),
+                   resume.ReadBoolean("standby", false),
+                   ReadLastData(resume)};
     if (join.resume->is_handover && join.resume->is_standby)
       resume.RejectField("standby", "false in a handover");
   } else {
@@ -140,7 +149,8 @@ SwitchRequest ReadSwitch(const JsonReader& reader) {
                         .view = ReadView(reader.ReadObject("view")),
                         .silence = reader.ReadInteger("silence_ms", 0, INT32_MAX, 0) * 1ms,
                         .state = ReadSwitchState(reader),
-                        .is_handover = reader.ReadBoolean("handover", false)};
+                        .is_handover = reader.ReadBoolean("handover", false),
+                        .last_data = ReadLastData(reader)};
   for (const JsonReader& source : reader.ReadObjects("sources", 3))
     request.enabled_sources[ReadSourceKind(source)] = source.ReadBoolean("enabled", true);
   return request;

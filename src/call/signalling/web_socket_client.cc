@@ -66,7 +66,9 @@ class WebSocketClient final : public ClientObserver {
     SendMessage(update.GetEncoding(has_previous_list ? FormatParticipantChanges : FormatParticipants));
   }
   void HandleData(const Broadcast<DataMessage>& message) override {
-    SendMessage(message.GetEncoding(FormatData));
+    const DataMessage& data = message.GetValue();
+    if (data.sequence_number > last_data_.number || std::to_string(data.sequencer) != last_data_.sequencer)
+      SendMessage(message.GetEncoding(FormatData));
   }
   void HandleInterruption(bool is_interrupted) override { SendMessage(FormatInterruption(is_interrupted)); }
   void HandleMutedKinds(const std::set<SourceKind>& kinds) override { SendMessage(FormatMuted(kinds)); }
@@ -102,6 +104,7 @@ class WebSocketClient final : public ClientObserver {
   bool is_preview_ = false;
   std::optional<ParticipantAccess> sent_access_;
   bool accepts_list_changes_ = false;
+  DataPosition last_data_;                            // Of the client's previous connection.
   std::shared_ptr<const ParticipantList> sent_list_;  // Null unless `accepts_list_changes_`.
   // The messages that followed `join` before its answer. The rate limit bounds them.
   std::vector<std::string> held_texts_;
@@ -171,6 +174,7 @@ Status WebSocketClient::DispatchMessage(const ClientMessage& message) {
   }
   if (const auto* join = std::get_if<JoinRequest>(&message)) {
     accepts_list_changes_ |= join->accepts_list_changes;
+    if (join->resume) last_data_ = join->resume->last_data;
     return connection_.Join(*join);
   }
   if (const auto* preview = std::get_if<PreviewMessage>(&message)) return SendPreview(preview->token);
@@ -179,7 +183,10 @@ Status WebSocketClient::DispatchMessage(const ClientMessage& message) {
     return Error{ErrorCode::kInvalidArgument, switch_request != nullptr
                                                   ? "switch needs a join with resume.standby=true"
                                                   : "a standby accepts only ping and switch"};
-  if (switch_request != nullptr) return connection_.ActivateStandby(*switch_request);
+  if (switch_request != nullptr) {
+    last_data_ = switch_request->last_data;
+    return connection_.ActivateStandby(*switch_request);
+  }
   ParticipantSession* session = connection_.FindSession();
   if (session == nullptr)
     return Error{ErrorCode::kInvalidArgument, "the first message must be join or preview"};

@@ -70,6 +70,7 @@ void ScriptedParticipant::CloseConnection() {
 void ScriptedParticipant::Connect(int index, bool uses_join_token) {
   CloseConnection();
   last_messages_.clear();
+  previous_data_numbers_ = data_numbers_;
   node_index = index;
   is_open = true;
   host_.ConnectWebSocket(endpoints_.http_addresses.at(index), "/v1/signal", 500ms,
@@ -102,8 +103,7 @@ void ScriptedParticipant::SendJoin(std::unique_ptr<WebSocket> web_socket, bool u
           .on_message =
               [this](const json::value& message) {
                 last_messages_[std::string(message.at("type").as_string())] = message;
-                if (message.at("type") == "data")
-                  data_payloads.emplace_back(message.at("payload").as_string());
+                if (message.at("type") == "data") HandleData(message);
               },
           .on_resume_token = [this](const std::string& token, const auto&) { resume_token_ = token; },
           .on_joined = std::bind_front(&ScriptedParticipant::AcceptAnswer, this),
@@ -113,6 +113,16 @@ void ScriptedParticipant::SendJoin(std::unique_ptr<WebSocket> web_socket, bool u
                 is_open = false;
               }});
   if (!pipelined_message.empty()) SendMessage(pipelined_message);
+}
+
+// The protocol lets a new connection repeat the messages of an earlier one, but not its own.
+void ScriptedParticipant::HandleData(const json::value& message) {
+  const std::string sequencer(message.at_pointer("/sequence/sequencer").as_string());
+  const auto number = message.at_pointer("/sequence/number").to_number<uint64_t>();
+  ++data_message_count;
+  if (number <= previous_data_numbers_[sequencer]) return;
+  data_numbers_[sequencer] = number;
+  data_payloads.emplace_back(message.at("payload").as_string());
 }
 
 void ScriptedParticipant::AcceptAnswer(const SignallingConnection::Joined& joined) {

@@ -48,9 +48,11 @@ class ScriptedParticipant {
   // Sent right after `join`.
   std::string pipelined_message;
   std::vector<std::string> data_payloads;  // In order of arrival.
+  int data_message_count = 0;              // With the repetitions of earlier connections' messages.
 
  private:
   void SendJoin(std::unique_ptr<WebSocket> web_socket, bool uses_join_token);
+  void HandleData(const boost::json::value& message);
   void AcceptAnswer(const SignallingConnection::Joined& joined);
 
   simulation::SimulatedHost& host_;
@@ -58,6 +60,9 @@ class ScriptedParticipant {
   Counters counters_;
   std::string resume_token_;
   uint32_t generation_ = 1;
+  // The last numbers by sequencer: so far, and before the current connection.
+  std::map<std::string, uint64_t> data_numbers_;
+  std::map<std::string, uint64_t> previous_data_numbers_;
   std::map<std::string, boost::json::value, std::less<>> last_messages_;
   std::optional<SignallingConnection> signalling_;
   std::optional<ClientOffer> offer_;

@@ -7,7 +7,6 @@
 #include "base/auth/base64.h"
 #include "pipeline/audio/audio_codec.h"
 #include "server/node/node_incarnation.h"
-#include "testing/known_issue.h"
 #include "tests/integration/calls/host_controls_test_support.h"
 #include "tests/integration/cells/cell_test_support.h"
 
@@ -737,17 +736,6 @@ TEST_F(ServerDataTest, DeliversAMessageThatIsInFlightAtTheCommitOfAHandover) {
   RequestJson("POST", "/v1/calls/call/data", R"({"payload": "second"})");
   world_.RunFor(1s);
   EXPECT_THAT(next.data_payloads, ElementsAre("first", "second"));
-}
-
-TEST_F(ServerDataTest, KnownIssueDeliversAMessageToAParticipantWhoResumes) {
-  const int controller = StartCall();
-  ScriptedParticipant& alice = Join("alice", (controller + 1) % 5);
-  alice.CloseConnection();
-  RequestJson("POST", "/v1/calls/call/data", R"({"payload": "missed"})");
-  alice.Connect((controller + 2) % 5);
-  world_.RunFor(1s);
-  ASSERT_TRUE(alice.IsInCall());
-  ExpectKnownIssue("OPEN-13", !alice.data_payloads.empty());
 }
 
 TEST_F(ServerDataTest, RefusesBadInputAndExcess) {

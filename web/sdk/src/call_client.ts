@@ -6,6 +6,7 @@ import { MediaConnection } from "./media_connection.js";
 import {
   type CallMessage,
   type Credentials,
+  type DataSequence,
   type Joined,
   type NodeMessage,
   PROTOCOL_VERSION,
@@ -144,6 +145,7 @@ export class CallClient {
   /** A node reports the absence of mutes only to a resume. */
   private hasStaleMutes = false;
   private readonly lastNumbersBySequencer = new Map<string, number>();
+  private lastData: DataSequence | undefined;
   /** Of the current call, the newest last. */
   private serverMessageIds: string[] = [];
   /** Set from the first `joined` until the call has admitted the participant. */
@@ -509,6 +511,7 @@ export class CallClient {
       silence_ms: Math.floor(silenceMs),
       state: previous.switchState.state,
       handover: isHandover,
+      last_data: this.lastData,
     });
     return activation;
   }
@@ -600,6 +603,7 @@ export class CallClient {
           const { sequencer, number } = message.sequence;
           if (number <= (this.lastNumbersBySequencer.get(sequencer) ?? 0)) return;
           this.lastNumbersBySequencer.set(sequencer, number);
+          this.lastData = message.sequence;
         }
         if (message.message_id !== undefined) {
           // After a failover, no node may remember the request that the server repeats.
@@ -703,7 +707,8 @@ export class CallClient {
       this.standby.stop();
       if (joinToken !== undefined) return { token: joinToken };
       const positions = this.session?.media.getPositions() ?? [];
-      return { resume: { token: this.resumeInfo.resume_token, generation: ++this.generation, positions } };
+      const token = this.resumeInfo.resume_token;
+      return { resume: { token, generation: ++this.generation, positions, last_data: this.lastData } };
     };
     const urls = [
       ...new Set([...this.resumeInfo.standbys.filter((url) => this.isUrlAllowed(url)), this.url]),

@@ -152,9 +152,22 @@ export interface Preview {
   standbys?: string[];
 }
 
+export interface DataSequence {
+  sequencer: string;
+  number: number;
+}
+
 export type Credentials =
   | { token: string; allow_redirect?: boolean; select_region?: boolean }
-  | { resume: { token: string; generation: number; positions: Position[]; standby?: boolean } };
+  | {
+      resume: {
+        token: string;
+        generation: number;
+        positions: Position[];
+        standby?: boolean;
+        last_data?: DataSequence;
+      };
+    };
 
 export type Request =
   | { type: "data"; payload: string; topic: string; recipients?: { identity: string }[] }
@@ -194,6 +207,7 @@ export type ClientMessage =
       silence_ms: number;
       state: object;
       handover: boolean;
+      last_data?: DataSequence;
     }
   | { type: "commit"; state: object }
   | { type: "positions"; positions: Position[] }
@@ -217,7 +231,7 @@ export type CallMessage =
       message_id?: string;
       topic: string;
       payload: string;
-      sequence?: { sequencer: string; number: number };
+      sequence?: DataSequence;
     }
   | { type: "access"; access: Access }
   | ({ type: "notices" } & Notices)
