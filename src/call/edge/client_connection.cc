@@ -88,7 +88,11 @@ ClientConnection::ClientConnection(const Host& host, const ObserverFactory& crea
                 {ErrorCode::kTimeout,
                  fmt::format("no join, or no commit of a handover, within {} s", kJoinTimeout / 1s)});
           }),
-      close_timer_(host.context.scheduler, std::move(on_closed)),
+      close_timer_(host.context.scheduler,
+                   [this, on_closed = std::move(on_closed)] {
+                     session_ && session_->MayHaveQueuedAudio() ? close_timer_.StartAfter(kMaxQueueDelay)
+                                                                : on_closed();
+                   }),
       observer_(create_observer(*this)) {
   join_timer_.StartAfter(kJoinTimeout);
 }
@@ -512,9 +516,9 @@ void ClientConnection::FetchPreview(const std::string& token,
   FetchCallPreview(host_.context, token, host_.token_key, guard_.Bind(std::move(callback)));
 }
 
-Status ClientConnection::SetSourceEnabled(SourceKind kind, bool is_enabled) {
+Status ClientConnection::SetSourceEnabled(SourceKind kind, bool is_enabled, TimeDelta message_age) {
   if (Status status = is_enabled ? session_->CheckPublishPermission(kind) : kOk; !status) return status;
-  return session_->SetSourceEnabled(kind, is_enabled);
+  return session_->SetSourceEnabled(kind, is_enabled, message_age);
 }
 
 void ClientConnection::SetRecording(bool is_enabled, const std::function<void(const Status&)>& callback) {
@@ -570,6 +574,7 @@ void ClientConnection::Evict(DepartureReason reason) {
 void ClientConnection::Close() {
   pending_join_ = {};
   move_follower_.reset();
+  if (session_) session_->MarkInputEnd();
   // On a slow node, the end of the signalling connection overtakes the speech in the media socket's queue.
   const TimeDelta queue_delay = is_moving_ && session_ ? session_->GetAudioQueueDelay() : 0us;
   const bool has_queued_speech = queue_delay > kMaxQueueDelay;

@@ -57,7 +57,7 @@ class ClientConnection {
   // previous connection.
   void ReportPositions(const SourcePositions& positions);
   void CommitHandover(const SwitchState& state);
-  Status SetSourceEnabled(SourceKind kind, bool is_enabled);
+  Status SetSourceEnabled(SourceKind kind, bool is_enabled, TimeDelta message_age);
   void SetRecording(bool is_enabled, const std::function<void(const Status&)>& callback);
   // An eviction waits for `callback`, so that a moderator who ends the call gets the answer.
   void Moderate(const ModeratorRequest& request, const ModeratorCallback& callback);

@@ -42,6 +42,12 @@ ParticipantAccess GetCurrentAccess(const EdgeCall& call, const Participant& part
 // A packet that is missing from a longer input queue may have reached this node: the socket overflows, and
 // `StaleMediaFilter` takes large audio packets for video.
 constexpr TimeDelta kMaxLosslessQueueDelay = 250ms;
+// A shorter queue holds at most two audio packets of a sender.
+constexpr TimeDelta kMinAudioBacklog = 40ms;
+// A slow node reads a sender's next packet within this time.
+constexpr TimeDelta kMaxQueuedPacketInterval = 250ms;
+// A node with a longer queue or pause has lost its lease.
+constexpr TimeDelta kMaxAudioBacklog = 2s;
 
 }  // namespace
 
@@ -58,8 +64,32 @@ ParticipantSession::~ParticipantSession() {
   FlushAudio();
   DiscardUnadmittedAudio({});
   if (handover_speech_) handover_speech_->MarkMissingSpeech();
+  const Timestamp now = context_.scheduler.GetNow();
+  if (IsAudioQueued(input_end_time_.value_or(now)))
+    call_.GetAudio().MarkUnrecordedInterval(now - *last_audio_time_, {});
+  if (leave_age_ && input_end_time_) *leave_age_ += now - *input_end_time_;
   ReportQuality();
   call_.RemoveMember(participant_, has_left_, leave_age_, egress_->GetMeter().GetTotal());
+}
+
+void ParticipantSession::MarkInputEnd() {
+  if (!input_end_time_) input_end_time_ = context_.scheduler.GetNow();
+}
+
+bool ParticipantSession::IsAudioQueued(Timestamp end_time) const {
+  return access_ == Access::kAdmitted && !are_sources_hidden_ && last_audio_time_ &&
+         audio_queue_delay_ > kMinAudioBacklog && *last_audio_time_ < end_time - kMinAudioBacklog &&
+         context_.scheduler.GetNow() < *last_audio_time_ + audio_queue_delay_ + kMaxQueuedPacketInterval;
+}
+
+bool ParticipantSession::MayHaveQueuedAudio() const {
+  if (access_ != Access::kAdmitted || !last_audio_time_ || !input_end_time_) return false;
+  const TimeDelta wait_duration = context_.scheduler.GetNow() - *input_end_time_;
+  if (IsAudioQueued(*input_end_time_)) return wait_duration < kMaxAudioBacklog;
+  // Directly after a pause of the process, no packet has shown the queue yet.
+  const TimeDelta silence_duration = *input_end_time_ - *last_audio_time_;
+  return wait_duration < kMinAudioBacklog && silence_duration > kMinAudioBacklog &&
+         silence_duration < kMaxAudioBacklog;
 }
 
 void ParticipantSession::ReportQuality() {
@@ -231,10 +261,17 @@ void ParticipantSession::AnnounceSources() {
   if (is_member_) call_.UpdateMember(participant_);
 }
 
-Status ParticipantSession::SetSourceEnabled(SourceKind kind, bool is_enabled) {
+Status ParticipantSession::SetSourceEnabled(SourceKind kind, bool is_enabled,
+                                            std::optional<TimeDelta> message_age) {
   for (auto& [track_index, source] : sources_by_track_) {
     if (source.kind != kind) continue;
     if (source.repair_buffer) source.repair_buffer->Flush();
+    if (source.audio_ingress && source.is_enabled && !is_enabled) {
+      const bool is_audible = IsPublished(source) && !are_sources_hidden_ && !is_handover_pending_ &&
+                              !source.restriction_filter.MayHaveForbiddenFrames();
+      mute_time_ = is_audible ? context_.scheduler.GetNow() - message_age.value_or(0us) : Timestamp::min();
+      is_mute_time_exact_ = message_age.has_value();
+    }
     source.is_enabled = is_enabled;
     AnnounceSources();
     return kOk;
@@ -497,13 +534,40 @@ void ParticipantSession::HandleFrame(const ReceivedFrame& received) {
       frame_limiter_.AdmitFrame(received.frame->payload.size(), context_.scheduler.GetNow()))
     return HoldStandbyAudio(received);
   const auto entry = sources_by_track_.find(received.track_index);
-  if (entry == sources_by_track_.end() || !entry->second.is_enabled) return;
+  if (entry == sources_by_track_.end()) return;
   Source& source = entry->second;
+  if (!source.is_enabled) return HandlePacketAfterMute(source, received);
   const bool is_allowed = source.restriction_filter.AdmitFrame(received);
   if (!IsPublished(source)) return;
   for (const ReceivedFrame& released : source.restriction_filter.TakeReleasedPackets())
     HandleAllowedFrame(source, released);
   if (is_allowed) HandleAllowedFrame(source, received);
+}
+
+// The client's mute can overtake its speech in the node's input queue. That is too late for the listeners.
+void ParticipantSession::HandlePacketAfterMute(const Source& source, const ReceivedFrame& received) {
+  if (!source.audio_ingress || received.arrival_time >= mute_time_ || received.fills_gap ||
+      !CanPublish(source.kind) || access_ == Access::kEvicted)
+    return;
+  const TimeDelta age = context_.scheduler.GetNow() - received.arrival_time;
+  if (!is_mute_time_exact_ || access_ != Access::kAdmitted || DetectIsolation() ||
+      call_.GetControllerLink().IsInterrupted()) {
+    if (age > kMinAudioBacklog) call_.GetAudio().MarkUnrecordedInterval(age, age);
+    return;
+  }
+  if (age > kMinAudioBacklog) call_.GetAudio().MarkUnadmittedPacket();
+  if (received.lost_packet_count > 0 && age > kMaxLosslessQueueDelay)
+    call_.GetAudio().MarkUnrecordedInterval(
+        age + std::min<TimeDelta>(received.lost_packet_count * kAudioPacketDuration, kMaxAudioBacklog), age);
+  received.frame->participant_id = participant_.id;
+  received.frame->position.generation = participant_.generation;
+  received.frame->repair_delay = age;
+  unadmitted_packet_age_ = 0us;
+  PublishAudio(source, {received.frame, !received.lacks_audio_level, received.sequence_number,
+                        received.lost_packet_count});
+  unadmitted_packet_age_.reset();
+  // The ingress takes any packet for the end of the mute.
+  source.audio_ingress->SetMuted(true);
 }
 
 void ParticipantSession::HandleAllowedFrame(const Source& source, const ReceivedFrame& received) {

@@ -59,6 +59,10 @@ class ParticipantSession final : private EdgeCall::Member {
   void CommitHandover(const SwitchState& state = {});
   // For how long the latest audio packet has waited in the node's input queue. Zero while muted.
   TimeDelta GetAudioQueueDelay() const { return last_audio_time_ ? audio_queue_delay_ : 0us; }
+  // The end of a connection can overtake its speech in the node's input queue. After `MarkInputEnd`, the
+  // owner keeps the session while `MayHaveQueuedAudio`.
+  void MarkInputEnd();
+  bool MayHaveQueuedAudio() const;
   bool IsHandoverPending() const { return is_handover_pending_; }
   bool CanRenewToken() const { return is_member_ && call_.CanRenewToken(participant_); }
   // Without this, the participant stays in the call for `kResumeGracePeriod` after the session's end.
@@ -78,7 +82,8 @@ class ParticipantSession final : private EdgeCall::Member {
   const std::optional<Forwarding>& GetForwarding() const { return forwarding_; }
 
   VideoEgress& GetEgress() { return *egress_; }
-  Status SetSourceEnabled(SourceKind kind, bool is_enabled);
+  // `message_age` is the time since the client's message reached this host, if the transport can tell.
+  Status SetSourceEnabled(SourceKind kind, bool is_enabled, std::optional<TimeDelta> message_age = {});
   // While the sources are hidden, nobody is told of them. Video still reaches the keyframe cache.
   void SetSourcesHidden(bool is_hidden);
   // See `Participant::is_unconfirmed`.
@@ -161,6 +166,9 @@ class ParticipantSession final : private EdgeCall::Member {
   bool DetectIsolation();
   void HandleAllowedFrame(const Source& source, const ReceivedFrame& received);
   void PublishAudio(const Source& source, const RepairBuffer::Packet& packet);
+  void HandlePacketAfterMute(const Source& source, const ReceivedFrame& received);
+  // True if the last audio packet was in a queue, in which those up to `end_time` may still wait.
+  bool IsAudioQueued(Timestamp end_time) const;
   void FlushAudio();
   // Marks the packets of `unadmitted_audio_` that are at least `min_age` old, and removes them.
   void DiscardUnadmittedAudio(TimeDelta min_age);
@@ -204,6 +212,10 @@ class ParticipantSession final : private EdgeCall::Member {
   std::optional<Timestamp> last_arrival_time_;  // Of a published frame of the camera or the microphone.
   std::optional<Timestamp> last_audio_time_;    // While the microphone is published.
   TimeDelta audio_queue_delay_{};
+  std::optional<Timestamp> input_end_time_;
+  // Of the client's own mute of a published microphone.
+  Timestamp mute_time_ = Timestamp::min();
+  bool is_mute_time_exact_ = false;
   int64_t received_bytes_ = 0;  // Since the last sample.
   uint32_t received_video_frame_count_ = 0;
   bool has_overview_ = false;

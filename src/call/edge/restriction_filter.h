@@ -18,6 +18,7 @@ class RestrictionFilter {
   bool AdmitFrame(const ReceivedFrame& received);
   // Returns the held packets that have proved to be allowed. They precede the last frame of `AdmitFrame`.
   std::vector<ReceivedFrame> TakeReleasedPackets();
+  bool MayHaveForbiddenFrames() const { return !intervals_.empty(); }
 
  private:
   struct Interval {

@@ -201,7 +201,7 @@ Status WebSocketClient::DispatchMessage(const ClientMessage& message) {
     return kOk;
   }
   if (const auto* source = std::get_if<SourceMessage>(&message))
-    return connection_.SetSourceEnabled(source->kind, source->is_enabled);
+    return connection_.SetSourceEnabled(source->kind, source->is_enabled, web_socket_->GetMessageAge());
   if (const auto* view = std::get_if<ViewMessage>(&message)) {
     session->GetEgress().SetView(view->view);
   } else if (const auto* positions = std::get_if<PositionsMessage>(&message)) {

@@ -174,6 +174,43 @@ TEST_F(LongInputQueueTest, LossBeforeAShortQueueIsTheNetworks) {
   EXPECT_EQ(RequestJson("GET", path_).at("speech_gaps"), json::array());
 }
 
+// After a pause, the node reads the speaker's last message before most of its media socket's queue.
+class OvertakenSpeechTest : public DiscardedSpeechTest {
+ protected:
+  void ExpectAllSpeechAfter(const std::function<void()>& end_speech) {
+    Join("listener", 1);
+    StartSpeaker(0);
+    StartRecording();
+    simulation::SimulatedHost& host = cluster_.GetNodeHost(0);
+    host.LimitResources({.peer_port = SimulatedControlPlane::kPeerPort, .media_thread_count = 0});
+    world_.RunFor(4s);
+    host.GetResources()->SetSlowdown(300);
+    host.Pause();
+    world_.RunFor(210ms);
+    timer_.Stop();
+    world_.RunFor(5ms);
+    end_speech();
+    world_.RunFor(20ms);
+    host.Resume();
+    world_.RunFor(50ms);
+    host.GetResources()->SetSlowdown(1);
+    EXPECT_THAT(StopAndExpectCoverage(), IsEmpty());
+  }
+};
+
+TEST_F(OvertakenSpeechTest, KeepsTheSpeechBeforeAMute) {
+  ExpectAllSpeechAfter(
+      [&] { speaker_->SendMessage(R"({"type": "source", "kind": "microphone", "enabled": false})"); });
+}
+
+TEST_F(OvertakenSpeechTest, KeepsTheSpeechBeforeALeave) {
+  ExpectAllSpeechAfter([&] { speaker_->SendMessage(R"({"type": "leave"})"); });
+}
+
+TEST_F(OvertakenSpeechTest, KeepsTheSpeechBeforeTheEndOfTheConnection) {
+  ExpectAllSpeechAfter([&] { speaker_->CloseConnection(); });
+}
+
 // The speaker sends nothing for the last 3 s before the stop.
 class StalledUplinkTest : public DiscardedSpeechTest {
  protected:
