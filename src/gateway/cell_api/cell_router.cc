@@ -22,6 +22,8 @@ constexpr size_t kMaxCachedRecordingCount = 10'000;
 constexpr int kMaxHomeAttemptCount = 3;
 // With the home's read of the head and its wait for a commit, a request without etcd is refused within 5 s.
 constexpr TimeDelta kResolutionTimeout = 1500ms;
+// A change then also goes to the other cells, so that the timeouts of cells without etcd do not add up.
+constexpr TimeDelta kLocalSearchTime = 250ms;
 
 std::string FindParameter(const std::map<std::string, std::string>& parameters, const std::string& name) {
   const auto parameter = parameters.find(name);
@@ -256,31 +258,41 @@ CellRouter::Response CellRouter::SearchCells(HttpRequest original, std::string i
     if (!is_absent(response)) co_return response;
     cells_by_recording_.erase(id);
   }
-  Result<HttpResponse> result = co_await forwarder_.RunInCell(context_.GetSelf().id, original);
-  if (!is_absent(result) && !IsUnknown(result)) co_return result;
   using Answer = std::pair<CellId, Result<HttpResponse>>;
   Channel<Answer> answers;
-  const std::vector<CellId> cell_ids = context_.GetTable().ListOtherCells();
-  for (const CellId cell_id : cell_ids) {
+  size_t pending_count = 0;
+  const auto ask_cell = [&](CellId cell_id) {
+    ++pending_count;
     tasks_.AddTask(forwarder_.RunInCell(cell_id, original),
                    [cell_id, callback = answers.CreateCallback()](Result<HttpResponse> response) mutable {
                      callback(Answer(cell_id, std::move(response)));
                    });
-  }
-  for (size_t index = 0; index < cell_ids.size(); ++index) {
+  };
+  bool has_asked_others = false;
+  const auto ask_other_cells = [&] {
+    if (!std::exchange(has_asked_others, true))
+      std::ranges::for_each(context_.GetTable().ListOtherCells(), ask_cell);
+  };
+  Timer timer(context_.scheduler, ask_other_cells);
+  if (original.method != "GET") timer.StartAfter(kLocalSearchTime);
+  const CellId self = context_.GetSelf().id;
+  ask_cell(self);
+  std::optional<Result<HttpResponse>> result;
+  for (; pending_count > 0; --pending_count) {
     Answer answer = co_await answers.Receive();
     auto& [cell_id, response] = answer;
-    if (is_absent(response)) continue;
-    if (IsUnknown(response)) {
-      if (is_absent(result) || response) result = std::move(response);
+    if (is_absent(response) || IsUnknown(response)) {
+      if (!result || is_absent(*result) || (response && !is_absent(response))) result = std::move(response);
+      ask_other_cells();
       continue;
     }
+    if (cell_id == self) co_return response;
     if (cells_by_recording_.size() == kMaxCachedRecordingCount) cells_by_recording_.clear();
     // A stop is also answered by the cell that has only the recording's continuation.
     if (!id.empty() && original.method == "GET" && response->status == 200) cells_by_recording_[id] = cell_id;
     co_return response;
   }
-  co_return result;
+  co_return *std::move(result);
 }
 
 // One table selects both the retired cells and the others, so each counts once.

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include "call/controller/home_check.h"
+#include "call/protocol/control_plane_error.h"
+#include "call/state/call_keys.h"
 
 // See base/io/task.h for why no temporary is part of a co_await expression.
 namespace ronde {
@@ -67,6 +69,8 @@ constexpr TimeDelta kProbeServiceTime = 150ms;
 constexpr TimeDelta kWatchServiceTime = 500ms;
 constexpr TimeDelta kProbeInterval = 500ms;
 constexpr int kProbeAttemptCount = 2;
+// A check of the home that takes this long has probably had no answer of etcd.
+constexpr TimeDelta kSlowCheckTime = 500ms;
 // Crosses the longest round trip within the lifetime of the bulk channel, beside other transfers.
 constexpr size_t kPartSize = kMaxPeerMessageSize / 8;
 // Of all bodies that a node holds for other cells. The timeline of a day-long recording has about 13 MB.
@@ -129,6 +133,7 @@ Result<std::string> RequestForwarder::TakePart(uint64_t body_id, uint64_t offset
 }
 
 Task<Result<HttpResponse>> RequestForwarder::RunLocally(HttpRequest request, RequiredCall call) {
+  const Timestamp start_time = context_.scheduler.GetNow();
   if (!call.call_id.empty()) {
     const ControllerContext controller_context{.scheduler = context_.scheduler,
                                                .messenger = context_.messenger,
@@ -141,6 +146,14 @@ Task<Result<HttpResponse>> RequestForwarder::RunLocally(HttpRequest request, Req
     if (!status) co_return status.GetError();
   }
   Channel<HttpResponse> responses;
+  // The route's own timeouts would add to those of the home's resolution and of the check.
+  if (request.method != "GET" && context_.scheduler.GetNow() >= start_time + kSlowCheckTime) {
+    context_.metadata_store.ExecuteTransaction(
+        {.reads = {{GetCallKey(kCallHeadPrefix, call.call_id)}}},
+        [respond = responses.CreateCallback()](const Result<MetadataResponse>& response) mutable {
+          if (!response) respond(MakeErrorResponse(MakeControlPlaneError(response.GetError().message)));
+        });
+  }
   router_.HandleRequest(std::move(request), responses.CreateCallback());
   co_return co_await responses.Receive();
 }
