@@ -112,6 +112,7 @@ export class TileView {
       captionSuffix: " (screen)",
       track,
       delivery: track.delivery,
+      notice: this.lateTracks.includes(track) ? "This picture is outdated" : undefined,
       isScreen: true,
       onSelected: isMain ? undefined : selectScreen,
     };

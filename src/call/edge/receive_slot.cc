@@ -104,6 +104,12 @@ void ReceiveSlot::ApplyTarget() {
   context_.counters.Increment("edge_keyframe_replays");
 }
 
+bool ReceiveSlot::IsSlideOutdated() const {
+  if (!switcher_ || source_.kind != SourceKind::kScreen) return false;
+  const SourceState state = switcher_->GetSourceState();
+  return state.lacks_keyframe && state.is_sender_silent;
+}
+
 void ReceiveSlot::RefreshPosition() {
   if (switcher_) switcher_->SetMinPublishTime(client_.min_publish_time);
   const auto position = client_.positions.find(source_);

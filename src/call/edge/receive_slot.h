@@ -87,6 +87,8 @@ class ReceiveSlot {
 
   const std::optional<DeliveryDecision>& GetDecision() const { return decision_; }
   bool IsRateReduced(StreamId stream_id) const { return switcher_ && switcher_->IsRateReduced(stream_id); }
+  // True for a forwarded screen whose last frame was lost, and whose sender ignores keyframe requests.
+  bool IsSlideOutdated() const;
   SlotMeter& GetMeter() { return meter_; }
   const SlotMeter& GetMeter() const { return meter_; }
   int GetTrackIndex() const { return track_index_; }

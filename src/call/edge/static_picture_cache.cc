@@ -10,9 +10,10 @@ constexpr TimeDelta kKeyframeTimeout = 1500ms;
 // A replay reaches each node in one burst.
 constexpr size_t kMaxByteCount = 1 << 20;
 
-// Beyond these, the frames are decoded in advance. They are given up at twice as many.
+// Beyond these, the sender is asked for a keyframe. The frames are decoded in advance at 1.5 times as many,
+// and given up at 3 times as many, if the worker has no time for them.
 constexpr size_t kMaxUndecodedFrameCount = 1500;
-constexpr size_t kMaxUndecodedByteCount = 4 << 20;
+constexpr size_t kMaxUndecodedByteCount = 6 << 20;
 
 }  // namespace
 
@@ -21,25 +22,12 @@ void StaticPictureCache::FrameList::AddFrame(const FramePointer& frame) {
   byte_count += frame->payload.size();
 }
 
-void StaticPictureCache::RecordKeyframeRequest(Timestamp now) {
-  request_time_ = request_time_.value_or(now);
-  unanswered_request_time_ = unanswered_request_time_.value_or(now);
+bool StaticPictureCache::NeedsKeyframe() const {
+  return undecoded_.Exceeds(kMaxUndecodedFrameCount, kMaxUndecodedByteCount);
 }
 
-// A layer that this node has paused resumes with a keyframe.
-void StaticPictureCache::ObserveSender(const Frame& frame, Timestamp now) {
-  const Timestamp previous_time = std::exchange(frame_time_, now);
-  if (frame.is_keyframe) {
-    has_answered_request_ |= std::exchange(unanswered_request_time_, std::nullopt).has_value();
-  } else if (last_position_) {
-    has_paused_or_ignored_request_ |=
-        now - std::min(previous_time, unanswered_request_time_.value_or(now)) >= kKeyframeTimeout;
-  }
-}
-
-void StaticPictureCache::AddFrame(const FramePointer& frame, Timestamp now,
+void StaticPictureCache::AddFrame(const FramePointer& frame,
                                   const std::shared_ptr<DecoderMemory::SharedSize>& decoder_memory) {
-  ObserveSender(*frame, now);
   request_time_.reset();
   is_still_picture_due_ = false;
   last_position_ = frame->position;
@@ -50,7 +38,7 @@ void StaticPictureCache::AddFrame(const FramePointer& frame, Timestamp now,
   if (frame->is_keyframe || !replay_.frames.empty()) replay_.AddFrame(frame);
   if (replay_.Exceeds(kMaxReplayedFrameCount, kMaxByteCount)) replay_ = {};
   if (encoder_) undecoded_.AddFrame(frame);
-  if (undecoded_.Exceeds(2 * kMaxUndecodedFrameCount, 2 * kMaxUndecodedByteCount)) {
+  if (undecoded_.Exceeds(3 * kMaxUndecodedFrameCount, 3 * kMaxUndecodedByteCount)) {
     undecoded_ = {};
     encoder_.reset();
   }
@@ -77,10 +65,8 @@ std::optional<Result<Frame>> StaticPictureCache::PollStillPicture(WorkerPool& wo
     is_still_picture_due_ = false;
     return still_picture_.get();
   }
-  // A browser answers requests and repeats a static picture, so its frames are not worth a decoder.
-  const bool may_need_still_picture = !has_answered_request_ || has_paused_or_ignored_request_;
   if (is_still_picture_due_ ||
-      (may_need_still_picture && undecoded_.Exceeds(kMaxUndecodedFrameCount, kMaxUndecodedByteCount)))
+      undecoded_.Exceeds(kMaxUndecodedFrameCount * 3 / 2, kMaxUndecodedByteCount * 3 / 2))
     SubmitFrames(worker_pool, /*encodes_picture=*/is_still_picture_due_);
   return std::nullopt;
 }

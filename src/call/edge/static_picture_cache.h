@@ -17,9 +17,10 @@ class StillPictureEncoder;
 class StaticPictureCache {
  public:
   // Without `decoder_memory`, there is no still picture.
-  void AddFrame(const FramePointer& frame, Timestamp now,
-                const std::shared_ptr<DecoderMemory::SharedSize>& decoder_memory);
-  void RecordKeyframeRequest(Timestamp now);
+  void AddFrame(const FramePointer& frame, const std::shared_ptr<DecoderMemory::SharedSize>& decoder_memory);
+  void RecordKeyframeRequest(Timestamp now) { request_time_ = request_time_.value_or(now); }
+  // True if the frames will soon be too many to keep. A keyframe then saves decoding them.
+  bool NeedsKeyframe() const;
   // Once the sender has left a request without any frame for longer than a keyframe takes, this returns
   // copies of the frames, which are marked as replayed. There are none after an overflow.
   std::optional<std::vector<std::shared_ptr<Frame>>> PollReplay(Timestamp now);
@@ -40,7 +41,6 @@ class StaticPictureCache {
     }
   };
 
-  void ObserveSender(const Frame& frame, Timestamp now);
   void SubmitFrames(WorkerPool& worker_pool, bool encodes_picture);
 
   // Empty from an overflow until the next keyframe.
@@ -50,11 +50,6 @@ class StaticPictureCache {
   FrameList undecoded_;
   // Of the first request since the last frame or replay.
   std::optional<Timestamp> request_time_;
-  // Of the first request since the last keyframe.
-  std::optional<Timestamp> unanswered_request_time_;
-  Timestamp frame_time_;
-  bool has_answered_request_ = false;
-  bool has_paused_or_ignored_request_ = false;
   bool is_still_picture_due_ = false;
   std::optional<FramePosition> last_position_;
   // The latest work item, and the position of its last input if it encodes. At most one runs at a time.

@@ -412,7 +412,29 @@ void VideoEgress::UpdateSlots() {
     if (is_stopped) slots_[index].StopStream();
     slots_[index].ApplyDecision(decisions[index], link_.budget, is_start_deferred || is_stopped);
   }
-  if (has_changed) SendSlots();
+  if (!has_changed) return;
+  SendSlots();
+  CheckScreens();
+}
+
+void VideoEgress::CheckScreens() {
+  constexpr TimeDelta kCheckInterval = 1s;
+  std::vector<SourceId> sources;
+  for (const ReceiveSlot& slot : slots_) {
+    const std::optional<DeliveryDecision>& decision = slot.GetDecision();
+    if (!decision || !decision->option || decision->option->source.kind != SourceKind::kScreen) continue;
+    screen_timer_.StartAfter(kCheckInterval);
+    if (slot.IsSlideOutdated()) sources.push_back(decision->option->source);
+  }
+  if (std::exchange(outdated_screens_, sources) != sources) SendLateTiles();
+}
+
+void VideoEgress::SendLateTiles() {
+  std::vector<SourceId> sources = late_tiles_;
+  for (const SourceId& source : outdated_screens_) {
+    if (std::ranges::count(sources, source) == 0) sources.push_back(source);
+  }
+  client_.observer.HandleLateTiles(sources);
 }
 
 std::vector<std::optional<DeliveryDecision>> VideoEgress::AssignSlots(
@@ -504,7 +526,7 @@ void VideoEgress::HandleSentTiles(const std::shared_ptr<const CompositeFrameTile
   if (tiles->late_sources == late_tiles_) return;
   late_tiles_ = tiles->late_sources;
   call_.RecordLateTiles(late_tiles_);
-  client_.observer.HandleLateTiles(late_tiles_);
+  SendLateTiles();
 }
 
 }  // namespace ronde

@@ -84,6 +84,8 @@ class VideoEgress {
   void HoldSubstitute(const DeliveryPlan& plan);
   bool UpdateOwnMainView(const CallMedia& media);
   void SendSlots();
+  void CheckScreens();
+  void SendLateTiles();
   void HandleSentTiles(const std::shared_ptr<const CompositeFrameTiles>& tiles);
 
   const EdgeContext& context_;
@@ -116,11 +118,13 @@ class VideoEgress {
   Timestamp decrease_time_ = Timestamp::min();
   Timestamp hold_end_time_ = Timestamp::min();
   std::vector<SourceId> late_tiles_;
+  std::vector<SourceId> outdated_screens_;
   std::function<void(CaptureTime)> composite_time_observer_;
   std::optional<SourceId> substitute_;
   Timestamp substitute_hold_end_time_;
   std::optional<Timestamp> own_main_view_end_time_;
   Timer update_timer_;
+  Timer screen_timer_{context_.scheduler, [this] { CheckScreens(); }};  // Runs while a slot has a screen.
 };
 
 }  // namespace ronde

@@ -230,8 +230,8 @@ void VideoIngress::HandleFrame(int layer_index, const std::shared_ptr<Frame>& fr
   layer.has_lost_last_frame = false;
   if (std::exchange(layer.stall_end_time, Timestamp::min()) != Timestamp::min()) UpdateSourceStates();
   if (!layer.static_picture) return;
-  layer.static_picture->AddFrame(frame, context_.scheduler.GetNow(),
-                                 context_.codec_pool != nullptr ? context_.decoder_memory : nullptr);
+  layer.static_picture->AddFrame(frame, context_.codec_pool != nullptr ? context_.decoder_memory : nullptr);
+  if (layer.static_picture->NeedsKeyframe()) RequestKeyframe(layer_index);
   repetition_count_ = 0;
 }
 

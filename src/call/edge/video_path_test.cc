@@ -360,7 +360,7 @@ class StaticScreenPathTest : public VideoPathTest {
 
 TEST_F(StaticScreenPathTest, ShowsTheLastSlideAfterAnyNumberOfBytesSinceTheKeyframe) {
   int luma = 40;
-  for (const int frame_count : {20, 200}) {
+  for (const int frame_count : {20, 300}) {
     for (int index = 0; index < frame_count; ++index) {
       Frame frame = EncodeSlide(luma);
       frame.payload.resize(100'000);
@@ -372,6 +372,21 @@ TEST_F(StaticScreenPathTest, ShowsTheLastSlideAfterAnyNumberOfBytesSinceTheKeyfr
     EXPECT_NEAR(DecodeLastLuma(viewer), luma, 10) << frame_count;
     viewers_.clear();
   }
+}
+
+TEST_F(StaticScreenPathTest, RequestsAKeyframeBeforeItDecodesFramesInAdvance) {
+  AddViewer(720);
+  world_.RunFor(1s);
+  SendFrame(EncodeSlide(40));
+  const int request_count = sender_.keyframe_request_count;
+  for (int mebibyte_count = 1; mebibyte_count <= 7; ++mebibyte_count) {
+    EXPECT_EQ(sender_.keyframe_request_count, request_count);
+    Frame frame = EncodeSlide(40);
+    frame.payload.resize(1'000'000);
+    SendFrame(std::move(frame));
+  }
+  world_.RunFor(1s);
+  EXPECT_GT(sender_.keyframe_request_count, request_count);
 }
 
 TEST_F(StaticScreenPathTest, ReplacesALastSlideThatTheViewerCannotDecode) {

@@ -41,7 +41,7 @@ export interface RoomEvents {
   trackDowngraded: [track: RemoteVideoTrack, delivery: Delivery];
   /** The track gets no video. Its request stays queued. */
   trackRefused: [track: RemoteVideoTrack, delivery: Delivery];
-  /** The tracks that are frozen in the composite. */
+  /** The tracks that are frozen in the composite, and forwarded screens whose picture is outdated. */
   lateTilesChanged: [tracks: RemoteVideoTrack[]];
   /** The browser refuses to play sound until `startAudio` is called from a click. */
   audioPlaybackBlocked: [];
