@@ -5,6 +5,7 @@
 
 #include "base/io/metadata_store.h"
 #include "call/state/call_event.h"
+#include "gateway/webhook/page_summary.h"
 
 namespace ronde {
 
@@ -14,6 +15,8 @@ struct OutboxPage {
   uint64_t event_count = 0;
   // Of its calls. The empty name stands for calls without a tenant.
   std::vector<std::string> tenants;
+  // See page_summary.h. It can lack the smallest calls.
+  std::vector<PagedCall> calls;
   // Zero until the page is read.
   size_t entry_count = 0;
   // When it was first found to have an entry that no queue needs.

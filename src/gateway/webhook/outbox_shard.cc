@@ -5,6 +5,7 @@
 #include <cstdlib>
 
 #include "base/tenant.h"
+#include "call/state/call_keys.h"
 #include "call/state/event_routing.h"
 #include "recording/writer/archive_writer.h"
 
@@ -55,12 +56,15 @@ size_t CountNeededEntries(const std::shared_ptr<OutboxPage>& page) {
 }
 
 OutboxPage ParsePage(const RecordingId& page_id, const std::string& value) {
-  return {page_id, std::strtoull(value.c_str(), nullptr, 10), ParsePageTenants(value)};
+  return {page_id, std::strtoull(value.c_str(), nullptr, 10), ParsePageTenants(value),
+          ParsePageSummary(value)};
 }
 
-std::string FormatPage(uint64_t event_count, const std::set<std::string_view>& tenants) {
-  if (tenants.empty() || tenants.rbegin()->empty()) return std::to_string(event_count);
-  return fmt::format("{} {}", event_count, fmt::join(tenants, " "));
+std::string FormatPage(uint64_t event_count, std::vector<PagedCall> calls,
+                       const std::set<std::string_view>& tenants) {
+  std::string text = std::to_string(event_count) + FormatPageSummary(std::move(calls));
+  if (tenants.empty() || tenants.rbegin()->empty()) return text;
+  return fmt::format("{} {}", text, fmt::join(tenants, " "));
 }
 
 }  // namespace
@@ -240,8 +244,7 @@ Task<bool> OutboxShard::LoadPages() {
       for (const auto& [key, value] : *content) AddEntry(key, value, page);
     } else if (scheduler_.GetWallTime() - GetCreationTime(page->id) >= kMaxEventAge ||
                content.GetError().code == ErrorCode::kDataCorrupted) {
-      // No entry needs it, so it is deleted.
-      page->entry_count = 1;
+      ReplaceLostPage(page);
       context_.recording.counters.GetCounter("webhook_events_lost") += page->event_count;
       spdlog::error("event=webhook_page_lost page_id={} event_count={} error={:?}", page->id,
                     page->event_count, content.GetError().message);
@@ -249,6 +252,27 @@ Task<bool> OutboxShard::LoadPages() {
   }
   is_loading_ = false;
   co_return true;
+}
+
+// They are entries of the page, so a successor adds the same ones until a new page has them.
+void OutboxShard::ReplaceLostPage(const std::shared_ptr<OutboxPage>& page) {
+  // More than are needed, so the next maintenance replaces the page.
+  page->entry_count = page->calls.size() + 1;
+  page->obsolescence_time = scheduler_.GetNow() - kRewriteDelay;
+  for (const PagedCall& paged_call : page->calls) {
+    const std::string key = prefix_ + paged_call.last_key;
+    if (const auto call = calls_.find(paged_call.last_key.substr(0, paged_call.last_key.rfind('/')));
+        call != calls_.end()) {
+      const auto& entries = call->second.queue.GetEntries();
+      if (const auto entry = entries.find(key); entry != entries.end()) {
+        // The metadata store or another page still has it.
+        if (!entry->second.page || !entry->second.page->is_removed) continue;
+        call->second.queue.RemoveEntriesOfRemovedPages();
+      }
+    }
+    const OutboxEntry loss{.time = scheduler_.GetWallTime(), .lost_count = paged_call.event_count};
+    AddEntry(key, OutboxFormat::Encode(loss), page);
+  }
 }
 
 void OutboxShard::ReleaseLoadedTenants() {
@@ -389,18 +413,23 @@ Task<Result<bool>> OutboxShard::RewritePages() {
   size_t size = 0;
   uint64_t event_count = 0;
   std::set<std::string_view> tenants;
+  std::vector<PagedCall> paged_calls;
   for (const auto& [call_id, call] : calls_) {
     const bool spills = spilled_tenants.contains(GetTenant(call_id));
     if (!copies_page && (!spills || call.queue.GetUnpagedSize() == 0)) continue;
+    PagedCall paged_call;
     for (const auto& [key, entry] : call.queue.GetEntries()) {
       if (entry.page ? !replaced_ids.contains(entry.page->id) : !spills || size >= kMaxPageSize) continue;
       content.emplace(key, entry.value);
       size += key.size() + entry.value.size();
       event_count += entry.event_count;
       tenants.insert(GetTenant(call_id));
+      paged_call.last_key = key.substr(prefix_.size());
+      paged_call.event_count += entry.event_count - (entry.lost_count > 0 ? 1 : 0) + entry.lost_count;
     }
+    if (paged_call.event_count > 0) paged_calls.push_back(std::move(paged_call));
   }
-  const std::string description = FormatPage(event_count, tenants);
+  const std::string description = FormatPage(event_count, std::move(paged_calls), tenants);
   const Result<Revision> revision =
       co_await ExchangePages(context_.recording, page_prefix_, replaced_ids, content, description);
   if (revision && !content.empty()) context_.recording.counters.Increment("webhook_pages_written");

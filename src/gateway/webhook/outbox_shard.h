@@ -32,7 +32,7 @@ struct OutboxContext {
 //   <prefix><call_id>/<sequence>   OutboxEntry
 //   <prefix><call_id>/<sequence>+  OutboxEntry that replaces dropped entries by an `events.lost`
 //   <prefix>~<page_id>             the number of events in an archive page, which holds such keys and values,
-//                                  and for each tenant of its calls, a space and that name
+//                                  its summary, and for each tenant of its calls, a space and that name
 //
 // Its memory only mirrors those keys and pages. It sends each call's events from the first one on, and
 // deletes only what the receiver has acknowledged, or what a page or an `events.lost` has replaced. So a
@@ -77,6 +77,8 @@ class OutboxShard {
 
   void StartLoading(const OutboxPage& page);
   Task<bool> LoadPages();
+  // Adds an `events.lost` in place of the last entry of each call in the summary of `page`.
+  void ReplaceLostPage(const std::shared_ptr<OutboxPage>& page);
   // Resumes the delivery for each tenant whose pages are all read.
   void ReleaseLoadedTenants();
   bool IsLoading(const CallId& call_id) const;

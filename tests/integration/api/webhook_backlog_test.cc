@@ -130,17 +130,31 @@ TEST_F(WebhookBacklogTest, LeavesEtcdAndOutlastsAllNodesAndTwoDisks) {
   EXPECT_EQ(repeated_event_count_, 0);
 }
 
-TEST_F(WebhookBacklogTest, KnownIssueReportsTheEventsOfALostPage) {
-  for (int index = 0; index < 20; ++index) AddEntry("call", 100);
+TEST_F(WebhookBacklogTest, ReportsTheEventsOfALostPage) {
+  const std::vector<CallId> call_ids = ListCalls(3);
+  for (int index = 0; index < 30; ++index) AddEntry(call_ids[index % 3], 50 + index);
   world_.RunFor(3s);
-  for (int index = 0; index < kNodeCount; ++index) cluster_.KillNode(index);
-  for (int index = 0; index < kNodeCount; ++index)
-    ASSERT_TRUE(cluster_.RestartNode(index, EventDisk::kEmpty));
+  for (const CallId& call_id : call_ids) AddEntry(call_id, 2);
+  RestartAllNodes(EventDisk::kEmpty);
+  world_.RunFor(10s);
+  RestartAllNodes(EventDisk::kKept);
+  DeliverBacklog();
+  const uint64_t lost_count = SumCounters("webhook_events_lost");
+  EXPECT_GT(lost_count, 0);
+  ExpectEveryEvent(lost_count);
+}
+
+TEST_F(WebhookBacklogTest, KnownIssueReportsEachCallOfALostPage) {
+  const std::vector<CallId> call_ids = ListCalls(400);
+  for (const CallId& call_id : call_ids) AddEntry(call_id, 3);
+  world_.RunFor(3s);
+  RestartAllNodes(EventDisk::kEmpty);
   DeliverBacklog();
   ASSERT_GT(SumCounters("webhook_events_lost"), 0);
-  ExpectKnownIssue("OPEN-10", std::ranges::any_of(events_, [](const json::value& event) {
-                     return event.at("type") == "events.lost";
-                   }));
+  std::set<CallId> reported_ids;
+  for (const json::value& event : events_) reported_ids.emplace(event.at("call_id").as_string());
+  ASSERT_GT(reported_ids.size(), 100);
+  ExpectKnownIssue("OPEN-10", reported_ids.size() == call_ids.size());
 }
 
 TEST_F(WebhookBacklogTest, DeliveredPageIsDeletedOnceNoValidBackupListsIt) {
