@@ -23,11 +23,11 @@ constexpr BackoffPolicy kRetryPolicy = {.initial_delay = 250ms, .max_delay = 32s
 constexpr int kMaxDelegatedAttempts = 4;
 constexpr TimeDelta kDiskSweepInterval = 24h;
 
-// While a zone is down, stopped recordings that still have two copies wait this long for its return.
-// Otherwise the survivors would copy a third of all stored data during their failover.
-constexpr TimeDelta kOutageDelay = 15min;
+// When a zone fails, stopped recordings that still have two copies wait this long, so that the failover of
+// its calls has the survivors' network and CPUs.
+constexpr TimeDelta kOutageDelay = 10s;
 constexpr size_t kMinOutageNodeCount = 3;
-// Fewer recordings than this are copied in less time than a restart takes.
+// Fewer recordings than this do not burden the failover.
 constexpr size_t kMinDeferredRecordingCount = 100;
 // Longer than a stopped writer tries to save its backlog.
 constexpr TimeDelta kDeletionLifetime = 3min;

@@ -22,7 +22,7 @@ class RepairScheduler {
   void AddLedger(const LedgerId& ledger_id, const std::vector<NodeId>& nodes);
   // Checks the recording within `delay`, and again until it is healthy.
   void ScheduleCheck(const RecordingId& recording_id, TimeDelta delay);
-  // The same, except that it can wait for the end of an outage of many nodes.
+  // The same, except that it can wait for the failover after an outage of many nodes.
   void ScheduleRoutineCheck(const RecordingId& recording_id, TimeDelta delay);
   DegradedRecordings ListDegradedRecordings() const;
 

@@ -1,7 +1,6 @@
 #include "recording/model/messages.h"
 #include "recording/service/recording_fault_test_support.h"
 #include "recording/store/ledger_files.h"
-#include "testing/known_issue.h"
 
 namespace ronde {
 namespace {
@@ -403,28 +402,27 @@ TEST(RepairLoadTest, RestartReadsRecordsInBatches) {
   EXPECT_LT(cluster.GetWorld().GetMetadataService().GetTransactionCount() - transaction_count, 30);
 }
 
-TEST(RepairLoadTest, StoppedRecordingsWithTwoCopiesWaitForZoneToReturn) {
+TEST(RepairLoadTest, StoppedRecordingsWithTwoCopiesWaitForTheFailoverOfAZone) {
   RecordingCluster cluster(9);
   const std::vector<RecordingId> ids = CreateRecordings(cluster, 400);
   for (const size_t index : {1, 4, 7}) cluster.KillNode(index);
-  cluster.GetWorld().RunFor(100s);
+  cluster.GetWorld().RunFor(4s);
   EXPECT_EQ(cluster.GetCounter("recording_copies_repaired"), 0);
   cluster.KillNode(2);
-  cluster.GetWorld().RunFor(20s);
+  cluster.GetWorld().RunFor(6s);
   const uint64_t urgent_count = cluster.GetCounter("recording_copies_repaired");
   EXPECT_THAT(urgent_count, testing::AllOf(testing::Gt(200), testing::Lt(400)));
 }
 
-TEST(RepairLoadTest, KnownIssueTwoFailuresDuringAZoneOutageLoseNoSegment) {
+TEST(RepairLoadTest, TwoFailuresDuringAZoneOutageLoseNoSegment) {
   RecordingCluster cluster(9);
   const std::vector<RecordingId> ids = CreateRecordings(cluster, 400);
   for (const size_t index : {1, 4, 7}) cluster.KillNode(index);
   cluster.GetWorld().RunFor(100s);
   for (const size_t index : {2, 3}) cluster.KillNode(index);
   cluster.GetWorld().RunFor(20s);
-  ExpectKnownIssue("OPEN-8", std::ranges::none_of(ids, [&](const RecordingId& id) {
-                     return cluster.VerifyRecording(0, id).intact_copy_counts.at(0) == 0;
-                   }));
+  for (const RecordingId& id : ids)
+    EXPECT_GT(cluster.VerifyRecording(0, id).intact_copy_counts.at(0), 0) << id;
 }
 
 TEST(ScrubTest, ReadsFasterThanSegmentsArriveAtThePeak) {
