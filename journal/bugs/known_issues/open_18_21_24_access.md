@@ -11,4 +11,5 @@ Found by a model tester who read the manual. All but OPEN-22 are reproduced in `
 | OPEN-24 | After `ttl_s`, a call with `home_region` starts in another region. | Keep the region after the call's state has expired. | The directory would keep a key for each such ID forever. A regional ID needs no state. |
 
 OPEN-18 and OPEN-21 were fixed later: see [OPEN-18](../privacy/open_18_removal_after_restore.md) and [OPEN-21](../privacy/open_21_removed_key.md).
+OPEN-23 has [no fix](../recordings/open_23_deletion_after_restore.md).
 OPEN-24 is narrower since [a head stays for its tokens](../privacy/core_103_removal_after_the_meeting.md): it needs a next meeting whose tokens have not joined before.
