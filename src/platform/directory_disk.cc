@@ -7,9 +7,9 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
-#include <set>
 
 #include "base/hash.h"
+#include "platform/file_syncer.h"
 #include "platform/files.h"
 #include "platform/thread_pool.h"
 
@@ -18,14 +18,11 @@ namespace {
 
 using Path = std::filesystem::path;
 
-// Files of different shards are synced concurrently. A sync delays the other files of its own shard.
-// A node at the peak makes 25 syncs a second, so with 32 shards they can take 600 ms each.
+// Each shard is one thread, which keeps the operations on each of its files in order. It passes syncs on to
+// the FileSyncer, so no read or write waits for one.
 constexpr size_t kShardCount = 32;
-constexpr size_t kMaxDurablePathCount = 1024;
 
-// One thread, which keeps the operations on each of its files in order.
 struct Shard {
-  std::set<Path> durable_paths;  // Files whose directory entry needs no further sync.
   ThreadPool thread{1, "ronde-disk"};
 };
 
@@ -44,24 +41,6 @@ Status PunchHole(const Path& path, uint64_t offset, size_t size) {
                              : MakeSystemError("discard", path.native());
 }
 
-// fdatasync also covers writes through closed descriptors, and reports their writeback errors.
-Status SyncPath(const Path& path, Shard& shard) {
-  const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CLOEXEC));
-  if (!file.IsValid()) return MakeSystemError("sync", path.native());
-  if (fdatasync(file.GetValue()) != 0) {
-    const Error error = MakeSystemError("sync", path.native());
-    // Linux marks the pages clean, so a later process would read them from the cache and take them for
-    // durable.
-    posix_fadvise(file.GetValue(), 0, 0, POSIX_FADV_DONTNEED);
-    return error;
-  }
-  if (shard.durable_paths.contains(path)) return kOk;
-  if (Status status = SyncDirectory(path.parent_path()); !status) return status;
-  if (shard.durable_paths.size() == kMaxDurablePathCount) shard.durable_paths.clear();
-  shard.durable_paths.insert(path);
-  return kOk;
-}
-
 Result<Bytes> ReadRange(const Path& path, uint64_t offset, size_t size) {
   const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
   struct stat attributes{};
@@ -77,12 +56,6 @@ Result<Bytes> ReadRange(const Path& path, uint64_t offset, size_t size) {
     position += read_size;
   }
   return data;
-}
-
-Status RemovePath(const Path& path, Shard& shard) {
-  shard.durable_paths.erase(path);
-  if (unlink(path.c_str()) != 0) return MakeSystemError("remove", path.native());
-  return SyncDirectory(path.parent_path());
 }
 
 Result<std::vector<FileInfo>> ListDirectory(const Path& directory) try {
@@ -105,36 +78,42 @@ class DirectoryDisk final : public Disk {
  public:
   DirectoryDisk(EventLoop& loop, Path directory, FileDescriptor lock)
       : loop_(loop), directory_(std::move(directory)), lock_(std::move(lock)) {}
-  // Completes the queued writes, but starts no further sync: nobody gets its result, and a slow disk's
-  // backlog would delay the exit.
-  ~DirectoryDisk() override { is_closing_ = true; }
 
   void WriteFile(std::string name, uint64_t offset, Bytes data, StatusCallback callback) override {
-    RunFileOperation(name, std::move(callback), [offset, data = std::move(data)](const Path& path, Shard&) {
-      return WriteRange(path, offset, data);
-    });
+    RunFileOperation(name, std::move(callback),
+                     [this, offset, data = std::move(data)](const Path& path, auto complete) {
+                       const Status status = WriteRange(path, offset, data);
+                       syncer_.MarkWritten(path);
+                       complete(status);
+                     });
   }
 
   void SyncFile(std::string name, StatusCallback callback) override {
-    RunFileOperation(name, std::move(callback), [this](const Path& path, Shard& shard) -> Status {
-      if (is_closing_) return Error{ErrorCode::kUnavailable, "the disk is closing"};
-      return SyncPath(path, shard);
+    RunFileOperation(name, std::move(callback), [this](const Path& path, auto complete) {
+      syncer_.SyncFile(path, std::move(complete));
     });
   }
 
   void ReadFile(std::string name, uint64_t offset, size_t size,
                 std::function<void(Result<Bytes>)> callback) override {
-    RunFileOperation(name, std::move(callback),
-                     [offset, size](const Path& path, Shard&) { return ReadRange(path, offset, size); });
+    RunFileOperation(name, std::move(callback), [offset, size](const Path& path, auto complete) {
+      complete(ReadRange(path, offset, size));
+    });
   }
 
   void DiscardRange(std::string name, uint64_t offset, size_t size, StatusCallback callback) override {
-    RunFileOperation(name, std::move(callback),
-                     [offset, size](const Path& path, Shard&) { return PunchHole(path, offset, size); });
+    RunFileOperation(name, std::move(callback), [this, offset, size](const Path& path, auto complete) {
+      const Status status = PunchHole(path, offset, size);
+      syncer_.MarkWritten(path);
+      complete(status);
+    });
   }
 
   void RemoveFile(std::string name, StatusCallback callback) override {
-    RunFileOperation(name, std::move(callback), RemovePath);
+    RunFileOperation(name, std::move(callback), [this](const Path& path, auto complete) {
+      if (unlink(path.c_str()) != 0) return complete(MakeSystemError("remove", path.native()));
+      syncer_.SyncRemoval(path, std::move(complete));
+    });
   }
 
   // The last shard to finish its earlier operations lists the directory, so the list reflects them all.
@@ -149,6 +128,7 @@ class DirectoryDisk final : public Disk {
   }
 
  private:
+  // `operation` gets the path, and a function that it must call once with its result, on any thread.
   template <typename T, typename Operation>
   void RunFileOperation(const std::string& name, std::function<void(Result<T>)> callback,
                         Operation operation) {
@@ -158,9 +138,11 @@ class DirectoryDisk final : public Disk {
                            Error{ErrorCode::kInvalidArgument, fmt::format("{:?} is not a file name", name)});
     }
     Shard& shard = shards_[ComputeHash(AsBytes(name)) % kShardCount];
-    shard.thread.PostTask([this, &shard, path = directory_ / name, operation = std::move(operation),
+    shard.thread.PostTask([this, path = directory_ / name, operation = std::move(operation),
                            callback = std::move(callback)]() mutable {
-      PostResult(std::move(callback), operation(path, shard));
+      operation(path, [this, callback = std::move(callback)](Result<T> result) mutable {
+        PostResult(std::move(callback), std::move(result));
+      });
     });
   }
 
@@ -174,8 +156,9 @@ class DirectoryDisk final : public Disk {
   EventLoop& loop_;
   const Path directory_;
   const FileDescriptor lock_;
-  std::atomic<bool> is_closing_ = false;
   CallbackGuard guard_;
+  // Destruction completes the queued writes and then drops the queued syncs: nobody gets their results.
+  FileSyncer syncer_;
   std::array<Shard, kShardCount> shards_;
 };
 

@@ -15,12 +15,17 @@ namespace {
 
 std::atomic<bool> is_sync_slow = false;
 std::atomic<int> slow_sync_count = 0;
+std::atomic<bool> is_sync_blocked = false;
+std::atomic<int> sync_count = 0;
 
 }  // namespace
 
 // Replaces the C library's function in this test program.
 // NOLINTNEXTLINE(readability-identifier-naming,readability-inconsistent-declaration-parameter-name)
 extern "C" int fdatasync(int descriptor) {
+  ++sync_count;
+  sync_count.notify_all();
+  is_sync_blocked.wait(true);
   if (is_sync_slow) {
     ++slow_sync_count;
     std::this_thread::sleep_for(std::chrono::milliseconds(200));
@@ -71,6 +76,46 @@ TEST_F(DirectoryDiskTest, DestructionCompletesQueuedWritesAndSkipsQueuedSyncs) {
   EXPECT_EQ(std::filesystem::file_size(path / "a"), kWriteCount);
 }
 
+TEST_F(DirectoryDiskTest, BlockedSyncDelaysNoReadAndOneSyncServesTheQueuedRequests) {
+  constexpr int kWriteCount = 20;
+  sync_count = 0;
+  is_sync_blocked = true;
+  int synced_count = 0;
+  for (int index = 0; index < kWriteCount; ++index) {
+    disk->WriteFile("a", index, Bytes(1), [](const Status&) {});
+    disk->SyncFile("a", [&](const Status& status) { synced_count += status ? 1 : 0; });
+    sync_count.wait(0);
+  }
+  size_t read_size = 0;
+  disk->ReadFile("a", 0, 100, [&](const Result<Bytes>& data) { read_size = data->size(); });
+  EXPECT_TRUE(loop.RunUntil([&] { return read_size == kWriteCount; }, 30s));
+  EXPECT_EQ(synced_count, 0);
+  is_sync_blocked = false;
+  is_sync_blocked.notify_all();
+  EXPECT_TRUE(loop.RunUntil([&] { return synced_count == kWriteCount; }, 60s));
+  EXPECT_EQ(sync_count, 2);
+}
+
+TEST_F(DirectoryDiskTest, SyncsAFileAgainOnlyAfterAChange) {
+  sync_count = 0;
+  const auto count_syncs = [&] {
+    EXPECT_TRUE(CallAndWait(&Disk::SyncFile, "a"));
+    return sync_count.exchange(0);
+  };
+  ASSERT_TRUE(CallAndWait(&Disk::WriteFile, "a", 0, Bytes(8)));
+  EXPECT_EQ(count_syncs(), 1);
+  EXPECT_EQ(count_syncs(), 0);
+  ASSERT_TRUE(CallAndWait(&Disk::WriteFile, "a", 8, Bytes(8)));
+  EXPECT_EQ(count_syncs(), 1);
+  ASSERT_TRUE(CallAndWait(&Disk::DiscardRange, "a", 0, 8));
+  EXPECT_EQ(count_syncs(), 1);
+  disk.reset();
+  disk = *OpenDirectoryDisk(loop, path);
+  EXPECT_EQ(count_syncs(), 1);
+  ASSERT_TRUE(CallAndWait(&Disk::RemoveFile, "a"));
+  EXPECT_EQ(CallAndWait(&Disk::SyncFile, "a").GetError().code, ErrorCode::kNotFound);
+}
+
 TEST_F(DirectoryDiskTest, ListReflectsEarlierOperations) {
   for (const char* name : {"c", "b", "a"}) disk->WriteFile(name, 0, Bytes(7), [](const Status&) {});
   disk->RemoveFile("b", [](const Status&) {});
@@ -90,6 +135,7 @@ TEST_F(DirectoryDiskTest, ReportsMissingFileAndInvalidName) {
 TEST_F(DirectoryDiskTest, ReportsFailureOfFdatasync) {
   std::filesystem::create_symlink("/dev/null", path / "a");
   ASSERT_TRUE(CallAndWait(&Disk::WriteFile, "a", 0, Bytes{1}));
+  EXPECT_FALSE(CallAndWait(&Disk::SyncFile, "a"));
   EXPECT_FALSE(CallAndWait(&Disk::SyncFile, "a"));
 }
 

@@ -69,7 +69,7 @@ add_mutation_test(
   recording/store/ledger_files.cc "disk_.SyncFile(file_name, completions.CreateCallback())"
   "completions.CreateCallback()(kOk)")
 add_mutation_test(fdatasync platform_test DirectoryDiskTest.ReportsFailureOfFdatasync
-                  platform/directory_disk.cc "fdatasync(file.GetValue()) != 0" "false")
+                  platform/file_syncer.cc "fdatasync(file.GetValue()) != 0" "false")
 add_mutation_test(
   old_disk_answer recording_service_test RecordingFaultTest.OldAndEmptyDisksDoNotEndLedgerEarly
   recording/store/segment_store.cc "FenceLedgerResponse response{false, *end_index"

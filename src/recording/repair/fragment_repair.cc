@@ -12,6 +12,24 @@ namespace {
 constexpr TimeDelta kMaxCopyBurst = 20ms;
 // One segment is then in transit while the target syncs the data of another and the index entry of a third.
 constexpr size_t kMaxConcurrentCopies = 3;
+// A repair that waits this long for a copy can delay the appends to the same files.
+constexpr TimeDelta kSlowCopyDelay = 500ms;
+constexpr TimeDelta kWriterPollInterval = 2s;
+// A writer that never catches up only slows the repair.
+constexpr TimeDelta kMaxWriterWait = 60s;
+
+// Waits while the ledger's writer is behind: its unsaved segments have no copy on any disk.
+Task<bool> WaitForWriter(RecordingContext& context, LedgerId ledger_id) {
+  const Timestamp deadline = context.scheduler.GetNow() + kMaxWriterWait;
+  while (context.scheduler.GetNow() < deadline) {
+    Result<StoredRecording> stored = co_await context.catalog.ReadRecording(ledger_id.recording_id);
+    if (!stored || stored->record.save_fault != SaveFault::kStorageUnavailable) break;
+    const Ledger* ledger = stored->record.FindLedger(ledger_id);
+    if (ledger == nullptr || ledger->state != LedgerState::kOpen) break;
+    co_await SleepFor(context.scheduler, kWriterPollInterval);
+  }
+  co_return true;
+}
 
 }  // namespace
 
@@ -93,9 +111,12 @@ Task<Result<uint32_t>> FragmentRepair::RestoreCopies() {
     if (index < fragment_.end_index) {
       while (copies.size() < std::min<size_t>(kMaxConcurrentCopies, fragment_.end_index - index))
         copies.push_back(RestoreSegment(index + static_cast<uint32_t>(copies.size())));
+      const Timestamp start_time = context_.scheduler.GetNow();
       const Result<Outcome> outcome = co_await copies.front();
       copies.pop_front();
       if (!outcome) co_return outcome.GetError();
+      if (context_.scheduler.GetNow() - start_time >= kSlowCopyDelay && !copies.empty())
+        co_await WaitForWriter(context_, ledger_id_);
       lost_count += *outcome == Outcome::kLost ? 1 : 0;
       if (*outcome != Outcome::kUnreachable) continue;
       has_unreachable_segment = true;
@@ -145,7 +166,7 @@ Task<Result<FragmentRepair::Outcome>> FragmentRepair::RestoreSegment(uint32_t in
       repair_context_.max_rate.GetTransmissionTime(segment->info.size * std::ssize(targets));
   co_await repair_context_.pacer.WaitForTurn(cost, kMaxCopyBurst);
   const std::vector<NodeIdentity> failed_nodes =
-      co_await CopySegment(context_, ledger_id_, std::move(*segment), targets);
+      co_await CopySegment(context_, ledger_id_, std::move(*segment), targets, kSlowStoreTimeout);
   context_.counters.GetCounter("recording_copies_repaired") += targets.size() - failed_nodes.size();
   for (const NodeIdentity& node : failed_nodes) selector_.ReportFailure(node, context_.scheduler.GetNow());
   if (!failed_nodes.empty()) co_return Error{ErrorCode::kUnavailable, "a replica did not store its copy"};

@@ -77,7 +77,10 @@ Task<Result<std::vector<NodeIdentity>>> ReplicateTail(RecordingContext& context,
     const std::vector<NodeIdentity> replicas = selector.SelectReplicas(
         context.membership.GetLiveNodes(), end.tail_sources, context.scheduler.GetNow());
     if (replicas.empty()) break;
-    const std::vector<NodeIdentity> failed_nodes = co_await CopySegment(context, ledger_id, *tail, replicas);
+    // A successor waits, so a disk that hangs is replaced early. Slow disks need the later timeouts.
+    const TimeDelta timeout = kStoreTimeout * (1 << attempt);
+    const std::vector<NodeIdentity> failed_nodes =
+        co_await CopySegment(context, ledger_id, *tail, replicas, timeout);
     if (failed_nodes.empty()) co_return replicas;
     for (const NodeIdentity& node : failed_nodes) selector.ReportFailure(node, context.scheduler.GetNow());
   }

@@ -52,7 +52,7 @@ Task<CollectedCopies> CollectRecordCopies(RecordingContext& context, ReadRecordC
     std::vector<std::pair<NodeId, Task<Result<std::optional<RecordingRecord>>>>> calls;
     for (const NodeId node_id : nodes) {
       if (queried_nodes.insert(node_id).second)
-        calls.emplace_back(node_id, context.CallNode(node_id, request, kStoreTimeout));
+        calls.emplace_back(node_id, context.CallNode(node_id, request, kSlowStoreTimeout));
     }
     for (const auto& call : calls) {
       Result<std::optional<RecordingRecord>> copy = co_await call.second;
@@ -90,7 +90,7 @@ Task<Status> ReplicateRecord(RecordingContext& context, StoredRecording recordin
   calls.reserve(replica_nodes.size());
   for (const NodeIdentity& replica_node : replica_nodes) {
     context.messenger.Send(replica_node.id, RecordChangeMessage{recording.id, recording.record});
-    calls.push_back(context.CallNode(replica_node.id, request, kStoreTimeout));
+    calls.push_back(context.CallNode(replica_node.id, request, kSlowStoreTimeout));
   }
   Status status = kOk;
   for (size_t index = 0; index < replica_nodes.size(); ++index) {

@@ -77,12 +77,11 @@ Task<Result<Segment>> FetchSegment(RecordingContext& context, ReadSegmentRequest
 }
 
 Task<std::vector<NodeIdentity>> CopySegment(RecordingContext& context, LedgerId ledger_id, Segment segment,
-                                            std::vector<NodeIdentity> targets) {
+                                            std::vector<NodeIdentity> targets, TimeDelta timeout) {
   const CopySegmentRequest request{std::move(ledger_id), std::move(segment)};
   std::vector<Task<Status>> calls;
   calls.reserve(targets.size());
-  for (const NodeIdentity& target : targets)
-    calls.push_back(context.CallNode(target.id, request, kStoreTimeout));
+  for (const NodeIdentity& target : targets) calls.push_back(context.CallNode(target.id, request, timeout));
   std::vector<NodeIdentity> failed_targets;
   for (size_t index = 0; index < targets.size(); ++index) {
     const Status status = co_await calls[index];
@@ -116,7 +115,8 @@ Task<Result<SegmentListing>> ListDurableSegments(RecordingContext& context, Ledg
   SegmentListing listing;
   ListSegmentsRequest request{std::move(ledger_id), begin_index, end_index, true};
   for (; request.begin_index < end_index; request.begin_index += LedgerFiles::kMaxListedSegments) {
-    const Result<std::vector<SegmentInfo>> page = co_await context.CallNode(node_id, request, kStoreTimeout);
+    const Result<std::vector<SegmentInfo>> page =
+        co_await context.CallNode(node_id, request, kSlowStoreTimeout);
     if (!page) co_return page.GetError();
     for (const SegmentInfo& info : *page) listing.emplace(info.index, info);
   }

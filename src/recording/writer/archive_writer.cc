@@ -85,7 +85,8 @@ Task<Result<std::vector<NodeIdentity>>> CopyPage(RecordingContext& context, Stor
     stored.revision = *revision;
     std::vector<NodeIdentity> targets = *replicas;
     std::erase_if(targets, [&](const NodeIdentity& node) { return !written_nodes.insert(node).second; });
-    const std::vector<NodeIdentity> failed_nodes = co_await CopySegment(context, ledger_id, segment, targets);
+    const std::vector<NodeIdentity> failed_nodes =
+        co_await CopySegment(context, ledger_id, segment, targets, kSlowStoreTimeout);
     if (failed_nodes.empty()) co_return replicas;
     for (const NodeIdentity& node : failed_nodes) {
       written_nodes.erase(node);

@@ -19,9 +19,6 @@ using Change = RecordingCatalog::Change;
 constexpr TimeDelta kHandoverTimeout = 1s;
 constexpr BackoffPolicy kHandoverPolicy = {.initial_delay = 50ms, .max_delay = 400ms};
 constexpr BackoffPolicy kRetryPolicy = {.initial_delay = 50ms, .max_delay = 1s};
-// If every disk is slow, replacing one only adds load, so the timeout of an append follows their latency up
-// to this.
-constexpr TimeDelta kMaxAppendTimeout = 8s;
 // A writer is behind once a complete segment has waited this long, and until none waits for half of it. A
 // lower value would report the replacement of a replica that hangs.
 constexpr TimeDelta kMaxSaveDelay = kStoreTimeout + 400ms;
@@ -35,6 +32,14 @@ bool IsRetryable(const Status& status) {
 
 Error CreateStoppedError() { return {ErrorCode::kConflict, "the recording is stopped"}; }
 
+// Returns the latency of an append that succeeds.
+Task<Result<TimeDelta>> MeasureAppend(Scheduler& scheduler, Task<Status> call) {
+  const Timestamp start_time = scheduler.GetNow();
+  const Status status = co_await call;
+  if (!status) co_return status.GetError();
+  co_return scheduler.GetNow() - start_time;
+}
+
 }  // namespace
 
 RecordingWriter::RecordingWriter(RecordingContext& context, Config config)
@@ -43,7 +48,6 @@ RecordingWriter::RecordingWriter(RecordingContext& context, Config config)
       ledger_id_{config_.recording_id, config_.epoch},
       tail_sender_(context),
       selector_(config_.recording_id),
-      append_timeout_(kStoreTimeout),
       last_frame_time_(context.scheduler.GetNow()),
       membership_observer_(
           context.membership.AddObserver({.on_node_revoked =
@@ -372,34 +376,41 @@ Task<Status> RecordingWriter::SaveSegments() {
 }
 
 Task<Status> RecordingWriter::AppendSegment(std::shared_ptr<const Segment> segment) {
-  const Timestamp start_time = context_.scheduler.GetNow();
-  std::vector<std::pair<NodeIdentity, Task<Status>>> calls;
+  std::vector<std::pair<NodeIdentity, Task<Result<TimeDelta>>>> calls;
   {
     const AppendSegmentRequest request{ledger_id_, write_set_, *segment};
     for (const NodeIdentity& replica : write_set_) {
       if (acknowledging_nodes_.contains(replica)) continue;
-      calls.emplace_back(replica, context_.CallNode(replica.id, request, append_timeout_));
+      calls.emplace_back(replica,
+                         MeasureAppend(context_.scheduler,
+                                       context_.CallNode(replica.id, request, append_timeout_.GetTimeout())));
     }
   }
   Status result = kOk;
+  std::map<NodeIdentity, TimeDelta> latencies;
+  bool has_timed_out = false;
   for (auto& call : calls) {
     const NodeIdentity replica = call.first;
-    Task<Status>& response = call.second;
-    const Status status = co_await response;
-    if (status) {
+    Task<Result<TimeDelta>>& response = call.second;
+    const Result<TimeDelta> latency = co_await response;
+    if (latency) {
+      latencies[replica] = *latency;
       acknowledging_nodes_.insert(replica);
       selector_.ReportSuccess(replica);
       continue;
     }
-    if (status.GetError().code == ErrorCode::kStaleEpoch) co_return status;
+    const Error& error = latency.GetError();
+    if (error.code == ErrorCode::kStaleEpoch) co_return error;
+    has_timed_out |= error.code == ErrorCode::kTimeout;
     context_.counters.Increment("recording_append_failures");
     selector_.ReportFailure(replica, context_.scheduler.GetNow());
-    result = Error{ErrorCode::kUnavailable,
-                   fmt::format("node_id={}: {}", ToInteger(replica.id), status.GetError().message)};
+    result =
+        Error{ErrorCode::kUnavailable, fmt::format("node_id={}: {}", ToInteger(replica.id), error.message)};
   }
-  if (calls.size() == kReplicaCount && (result || acknowledging_nodes_.size() < kReplicaCount - 1)) {
-    append_timeout_ =
-        std::clamp(2 * (context_.scheduler.GetNow() - start_time), kStoreTimeout, kMaxAppendTimeout);
+  if (has_timed_out) append_timeout_.ReportTimeout();
+  if (latencies.size() == kReplicaCount) {
+    for (const NodeIdentity& replica : append_timeout_.ReportLatencies(latencies))
+      selector_.ReportFailure(replica, context_.scheduler.GetNow());
   }
   if (!result) co_return result;
   ++saved_count_;
@@ -420,7 +431,7 @@ Task<Status> RecordingWriter::ConfirmSegments() {
   std::vector<Task<Status>> calls;
   calls.reserve(write_set_.size());
   for (const NodeIdentity& replica : write_set_)
-    calls.push_back(context_.CallNode(replica.id, request, append_timeout_));
+    calls.push_back(context_.CallNode(replica.id, request, append_timeout_.GetTimeout()));
   for (const Task<Status>& call : calls) {
     const Status status = co_await call;
     if (!status) co_return status;
@@ -436,8 +447,9 @@ Task<Status> RecordingWriter::ProbeNewReplicas(std::vector<NodeIdentity> write_s
     return !selector_.HasFailed(node) || std::ranges::count(write_set_, node) > 0;
   });
   if (write_set.empty() || !segment) co_return kOk;
+  const TimeDelta timeout = append_timeout_.GetTimeout();
   const std::vector<NodeIdentity> failed_nodes =
-      co_await CopySegment(context_, ledger_id_, *segment, write_set);
+      co_await CopySegment(context_, ledger_id_, *segment, write_set, timeout);
   for (const NodeIdentity& node : failed_nodes) selector_.ReportFailure(node, context_.scheduler.GetNow());
   if (failed_nodes.empty()) co_return kOk;
   co_return Error{ErrorCode::kUnavailable, "fewer than three nodes accept segments"};

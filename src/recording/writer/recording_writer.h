@@ -5,6 +5,7 @@
 #include "recording/catalog/recording_context.h"
 #include "recording/model/replica_selector.h"
 #include "recording/model/segment_assembler.h"
+#include "recording/writer/append_timeout.h"
 #include "recording/writer/unsaved_tail.h"
 
 namespace ronde {
@@ -102,7 +103,7 @@ class RecordingWriter {
   uint32_t closed_ledger_count_ = 0;
   uint32_t saved_count_ = 0;
   uint32_t confirmed_count_ = 0;
-  TimeDelta append_timeout_;
+  AppendTimeout append_timeout_;
   std::optional<Timestamp> flush_deadline_;
   std::function<void()> on_finish_;
   CaptureTime track_end_time_;
