@@ -14,6 +14,11 @@ namespace {
 constexpr TimeDelta kJoinRetryDelay = 30ms;
 // The controller's refusal, which names the cause, arrives before the edge's own timeout.
 constexpr TimeDelta kResponseAllowance = 50ms;
+// A join that is given up after its sending is usually committed, and reported. So a controller in another
+// cell gets the time for a commit and its copy, and its answer that of a handshake and one retransmission
+// too.
+constexpr TimeDelta kMinRemoteCommitTimeout = 100ms;
+constexpr int kRoundTripCount = 4;
 constexpr BackoffPolicy kLeaveRetryPolicy{.initial_delay = 30ms, .max_delay = 400ms};
 constexpr size_t kMaxLeavesPerJoin = 200;
 // While nothing is committed. The session of a leave beyond it ends by timeout.
@@ -44,9 +49,10 @@ void SessionLink::SendJoin(uint64_t join_number) {
   request.controller = FindCallController(membership_, call_id_);
   // The round trip extends the deadline, and is known only together with the controller.
   const TimeDelta round_trip = membership_.GetRoundTrip(request.controller.id);
-  const TimeDelta timeout = round_trip + std::max(entry->second.deadline - scheduler_.GetNow(),
-                                                  round_trip > 0us ? 2 * kResponseAllowance : 0us);
-  request.timeout = timeout - kResponseAllowance - round_trip;
+  request.timeout = entry->second.deadline - scheduler_.GetNow() - kResponseAllowance;
+  // A handshake must not delay the controller's refusal.
+  if (round_trip > 0us) request.timeout = std::max(request.timeout - round_trip, kMinRemoteCommitTimeout);
+  const TimeDelta timeout = request.timeout + kResponseAllowance + kRoundTripCount * round_trip;
   if (request.session.may_have_microphone &&
       request.session.participant.permissions.Contains(GetPublishPermission(SourceKind::kMicrophone)))
     request.microphone_time = scheduler_.GetNow();
