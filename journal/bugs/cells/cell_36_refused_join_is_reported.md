@@ -17,3 +17,5 @@ With the controller's full time, no refusal was left. But a handshake then made 
 
 During a fault, a refused join can still give a `joined` and a `left`, as the manual says. The refusal and the commit are on two machines, so only a second commit per join could prevent that.
 Holding the event until the edge confirms was rejected on paper: all later events of the call would wait for that edge, for 20 s if it fails.
+
+With this change, `loss_of_another_cell_seed_3338.toml` failed with its own seed, and passed again after unrelated commits. About a quarter of its seeds fail with or without the change, some because the checker counts a client's return to its region as a lost connection.
