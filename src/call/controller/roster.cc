@@ -78,8 +78,6 @@ bool Roster::InsertParticipant(const Participant& participant, Timestamp now) {
     listed.turn_time = turn_time;
     return true;
   }
-  // A client that lost its session and joined again is still one of the recent speakers.
-  WallTime turn_time = tombstone != tombstones_.end() ? tombstone->second.turn_time : WallTime();
   if (const auto existing = participant_ids_by_identity_.find(participant.identity);
       existing != participant_ids_by_identity_.end()) {
     const Entry& held = entries_.at(existing->second);
@@ -87,12 +85,13 @@ bool Roster::InsertParticipant(const Participant& participant, Timestamp now) {
     const bool is_older = participant.GetSessionOrder() < held.participant.GetSessionOrder();
     if (is_older && !held.participant.is_dialling) return false;
     if (participant.is_dialling) return true;
-    turn_time = std::max(turn_time, held.participant.turn_time);
     // A newer room that is still dialling replaces this session once it is answered.
     RemoveParticipant(existing->second, is_older ? 0 : std::numeric_limits<uint32_t>::max(), now);
   }
   Entry& added = entries_.emplace(participant.id, Entry{participant}).first->second;
-  RaiseTurnTime(added.participant, turn_time);
+  // A client that lost its session and joined again is still one of the recent speakers.
+  const auto turn = departed_turn_times_.extract(participant.identity);
+  RaiseTurnTime(added.participant, turn ? turn.mapped() : WallTime());
   AddToIndexes(added);
   participant_ids_by_identity_.emplace(participant.identity, participant.id);
   return true;
@@ -102,13 +101,21 @@ void Roster::RemoveParticipant(ParticipantId participant_id, uint32_t last_gener
   const auto entry = entries_.extract(participant_id);
   RemoveFromIndexes(entry.mapped());
   participant_ids_by_identity_.erase(entry.mapped().participant.identity);
-  if (const WallTime turn_time = entry.mapped().participant.turn_time;
-      last_generation > 0 || turn_time != WallTime())
-    tombstones_[participant_id] = {last_generation, now + kTombstoneLifetime, turn_time};
+  if (last_generation > 0) tombstones_[participant_id] = {last_generation, now + kTombstoneLifetime};
+  RememberTurn(entry.mapped().participant);
   if (active_speaker_ == participant_id) active_speaker_.reset();
   if (const Entry& removed = entry.mapped();
       handover_observer_ && removed.handover_generation > removed.participant.generation)
     handover_observer_(removed.handover_node, participant_id, removed.handover_generation);
+}
+
+void Roster::RememberTurn(const Participant& departed) {
+  if (departed.turn_time == WallTime()) return;
+  WallTime& turn_time = departed_turn_times_[departed.identity];
+  turn_time = std::max(turn_time, departed.turn_time);
+  if (departed_turn_times_.size() <= kMaxAnnouncedPublishers) return;
+  departed_turn_times_.erase(
+      std::ranges::min_element(departed_turn_times_, {}, [](const auto& entry) { return entry.second; }));
 }
 
 void Roster::RaiseTurnTime(Participant& listed, WallTime turn_time) {
@@ -176,6 +183,8 @@ void Roster::AdoptState(const CallState& state, const std::function<bool(NodeIde
       RaiseTurnTime(entries_.at(existing->second).participant, participant->turn_time);
     } else if (!has_reported(participant->edge_node)) {
       InsertParticipant(*participant, {});
+    } else {
+      RememberTurn(*participant);
     }
   }
   // Edges may offer states of different ages.

@@ -75,12 +75,12 @@ class Roster {
   struct Tombstone {
     uint32_t generation = 0;
     Timestamp expiry_time;
-    WallTime turn_time;  // For a participant whose new edge reports late.
   };
 
   std::vector<Participant> ListAttendees(std::span<const Participant> publishers) const;
   bool InsertParticipant(const Participant& participant, Timestamp now);
   void RemoveParticipant(ParticipantId participant_id, uint32_t last_generation, Timestamp now);
+  void RememberTurn(const Participant& departed);
   void RaiseTurnTime(Participant& listed, WallTime turn_time);
   Visibility GetVisibility(const Participant& participant) const;
   void AddToIndexes(Entry& entry);
@@ -99,6 +99,8 @@ class Roster {
   size_t list_subscriber_count_ = 0;
   std::map<std::string, ParticipantId> participant_ids_by_identity_;
   std::map<ParticipantId, Tombstone> tombstones_;
+  // By identity: the latest turns of those who have departed. One may resume late, or join with a new ID.
+  std::map<std::string, WallTime> departed_turn_times_;
   std::optional<ParticipantId> active_speaker_;
   WallTime last_turn_time_;
 };

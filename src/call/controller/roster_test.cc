@@ -72,6 +72,18 @@ TEST(RosterTest, NewJoinOfAnIdentityKeepsItsSpeakerRank) {
   EXPECT_THAT(ListPublisherIds(roster), ElementsAre(3, 1));
 }
 
+TEST(RosterTest, RedialAfterTheLossOfItsEdgeKeepsItsSpeakerRank) {
+  Roster roster;
+  roster.ApplyReport(kFirstEdge, std::vector{CreateParticipant(1, kFirstEdge)}, kNow);
+  roster.ApplyReport(kSecondEdge, std::vector{CreateParticipant(2, kSecondEdge)}, kNow);
+  roster.SetActiveSpeaker(ParticipantId{2}, {});
+  roster.RemoveEdge(kSecondEdge, kNow);
+  Participant successor = CreateParticipant(3, kFirstEdge);
+  successor.identity = "2";
+  roster.ApplyReport(kFirstEdge, std::vector{CreateParticipant(1, kFirstEdge), successor}, kNow + 20s);
+  EXPECT_THAT(ListPublisherIds(roster), ElementsAre(3, 1));
+}
+
 TEST(RosterTest, ListsEarliestParticipantsPublishersAndActiveSpeakerOnlyOnRequest) {
   std::vector<Participant> report;
   for (uint64_t id = 1; id <= 200; ++id) {
