@@ -19,14 +19,14 @@ Task<Status> CheckHome(ControllerContext context, const CellTable& table, const 
     co_return MakeCellError(table, table.GetSelf().id, status.GetError());
   // Without etcd no head is deleted, and the caller decides what it can still answer.
   if (!response) co_return kOk;
+  const uint32_t generation = GetGeneration(context.membership.GetSelf().identity.incarnation);
   if (!response->reads.at(0).empty()) {
-    const uint32_t generation = GetGeneration(context.membership.GetSelf().identity.incarnation);
     if (!IsHeadFromBackup(response->reads[0].front(), generation)) co_return kOk;
   } else {
     if (response->reads.at(1).empty()) co_return needs_head ? Status(MakeWrongHomeError(call_id)) : kOk;
     const Result<CallCopy> copy = DecodeCallCopy(response->reads[1]);
     if (!copy) co_return copy.GetError();
-    if (needs_head && !IsInherited(*copy, table)) co_return MakeWrongHomeError(call_id);
+    if (needs_head && !IsInherited(*copy, table, generation)) co_return MakeWrongHomeError(call_id);
   }
   // The caller would take the keys of a copy, or of a backup's call that has another home, for the call's.
   const CommandRequest::Action claim = Barrier();

@@ -78,7 +78,7 @@ Task<Result<HomeProbeResponse>> CellProber::AnswerProbe(HomeProbe request) {
   const Result<CallCopy> copy = DecodeCallCopy(response->reads.at(1));
   if (!copy) co_return copy.GetError();
   const auto lost_term = request.lost_terms.find(copy->cell);
-  const bool is_inherited = IsInherited(*copy, context_.GetTable()) ||
+  const bool is_inherited = IsInherited(*copy, context_.GetTable(), context_.GetGeneration()) ||
                             (lost_term != request.lost_terms.end() && lost_term->second == copy->term);
   co_return HomeProbeResponse{!response->reads.at(0).empty() || is_inherited, GetAdmission()};
 }

@@ -52,14 +52,16 @@ Task<Result<CellCallPage>> DirectoryRebuilder::ListLocalCalls(CellCallRequest re
   CellCallPage page{*stored};
   const std::vector<MetadataEntry>& entries = response->reads.at(1);
   for (const MetadataEntry& entry : entries) {
-    const Result<CallCopy> copy =
-        request.lists_copies ? CallCopyFormat::Decode(entry.value, entry.key) : CallCopy();
+    const Result<CallCopy> copy = request.lists_copies ? DecodeCallCopy({entry}) : CallCopy();
     if (!copy) co_return copy.GetError();
     const CallId call_id = entry.key.substr(prefix.size());
-    if (!GetRegionOfCall(call_id).empty() || (request.lists_copies && !IsInherited(*copy, table))) continue;
+    if (!GetRegionOfCall(call_id).empty() ||
+        (request.lists_copies && !IsInherited(*copy, table, context_.GetGeneration())))
+      continue;
     page.call_ids.push_back(call_id);
     if (request.lists_copies) {
-      if (table.FindCell(copy->cell)->protection.partner_generation != context_.GetGeneration())
+      if (copy->partner_generation.value_or(table.FindCell(copy->cell)->protection.partner_generation) !=
+          context_.GetGeneration())
         page.backup_sequences[call_id] = copy->head.sequence;
     } else if (IsHeadFromBackup(entry, context_.GetGeneration())) {
       page.backup_sequences[call_id] = CallHeadFormat::Decode(entry.value, entry.key)->sequence;

@@ -154,7 +154,7 @@ Task<Result<CellId>> ClaimHomeOfCall(const HomeContext& context, CellProber& pro
   const CellRecord& self = table.GetSelf();
   if (self.state == CellState::kRetired || self.protection.IsLost()) co_return MakeWrongHomeError(call_id);
   const Revision stored_copy_revision = GetKeyRevision(response->reads[2]);
-  if (copy_revision != (IsInherited(*copy, table) ? stored_copy_revision : 0))
+  if (copy_revision != (IsInherited(*copy, table, context.GetGeneration()) ? stored_copy_revision : 0))
     co_return Error{ErrorCode::kUnavailable,
                     fmt::format("the copy of call_id={} must be read again", call_id)};
 
@@ -170,7 +170,7 @@ Task<Result<CellId>> ClaimHomeOfCall(const HomeContext& context, CellProber& pro
     const Status status = co_await CheckLossCount(context, self);
     if (!status) co_return status.GetError();
   }
-  const bool may_write = is_restored || MayCreateHeads(table);
+  const bool may_write = is_restored || copy_revision != 0 || MayCreateHeads(table);
   const Task<Result<CellId>> claim = region.empty() ? ClaimInDirectory(context, call_id, table, may_write)
                                                     : ClaimInRegion(prober, call_id, table, may_write);
   const Result<CellId> home = co_await claim;

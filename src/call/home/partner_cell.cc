@@ -233,7 +233,7 @@ Task<Status> PartnerCell::TakeOverCalls(CellRecord cell) {
     Result<std::vector<MetadataEntry>> copies = co_await ReadPrefix(context_.metadata_store, prefix);
     if (!copies) co_return copies.GetError();
     std::erase_if(*copies, [&](const MetadataEntry& entry) {
-      const Result<CallCopy> copy = CallCopyFormat::Decode(entry.value, entry.key);
+      const Result<CallCopy> copy = DecodeCallCopy({entry});
       return copy && (copy->cell != cell.id || copy->term != cell.protection.term);
     });
     if (copies->empty()) break;
@@ -268,11 +268,12 @@ Task<Status> PartnerCell::DeleteObsoleteTakeovers() {
   co_return co_await RunForEach(*takeovers, kConcurrency, delete_key);
 }
 
-// Those of terms that have ended. While a term begins, its cell reuses them.
+// Those of terms that have ended. While a term begins, its cell reuses them. Those that a restore has left to
+// inherit become heads.
 Task<Status> PartnerCell::DeleteObsoleteCopies() {
   const std::function<bool(const CallCopy&)> is_obsolete = [this](const CallCopy& copy) {
     const CellRecord* cell = context_.GetTable().FindCell(copy.cell);
-    if (cell == nullptr) return false;
+    if (cell == nullptr || IsInherited(copy, context_.GetTable(), context_.GetGeneration())) return false;
     const CellProtection& protection = cell->protection;
     if (protection.state == ProtectionState::kCopying) return false;
     const bool has_ended =
@@ -282,8 +283,15 @@ Task<Status> PartnerCell::DeleteObsoleteCopies() {
   const std::string prefix(kCallCopyPrefix);
   Result<std::vector<MetadataEntry>> copies = co_await ReadPrefix(context_.metadata_store, prefix);
   if (!copies) co_return copies.GetError();
+  std::vector<MetadataEntry> restored_copies;
+  std::ranges::copy_if(*copies, std::back_inserter(restored_copies), [this](const MetadataEntry& entry) {
+    const Result<CallCopy> copy = DecodeCallCopy({entry});
+    return copy && IsInheritedFromBackup(*copy, context_.GetTable(), context_.GetGeneration());
+  });
+  // The next sweep repeats those that fail.
+  std::ignore = co_await SecureCalls(context_, prefix, restored_copies);
   std::erase_if(*copies, [&](const MetadataEntry& entry) {
-    const Result<CallCopy> copy = CallCopyFormat::Decode(entry.value, entry.key);
+    const Result<CallCopy> copy = DecodeCallCopy({entry});
     return !copy || !is_obsolete(*copy);
   });
   const std::function<Task<Status>(const MetadataEntry&)> delete_copy = [&](const MetadataEntry& entry) {

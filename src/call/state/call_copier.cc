@@ -214,10 +214,17 @@ Task<Status> CallCopier::WriteCopy(CellProtection protection) {
   }
   const Result<CallCopy> stored = DecodeCallCopy(keys_->GetOwner());
   if (!stored) co_return stored.GetError();
-  const CallCopy copy{home_.GetTable().GetSelf().id, protection.term, record_.head};
+  const CallCopy copy{home_.GetTable().GetSelf().id, protection.term, record_.head,
+                      protection.partner_generation, protection.loss_count};
   if (stored->cell == copy.cell && stored->term > copy.term)
     co_return Error{ErrorCode::kUnavailable, "the copy has a later term"};
   const bool is_in_term = stored->cell == copy.cell && stored->term == copy.term;
+  // It may be that of a later controller.
+  if (is_in_term && stored->head.sequence == 0) {
+    const MetadataEntry& owner = keys_->GetOwner()[0];
+    if (const Result<CallCopy> whole = CallCopyFormat::Decode(owner.value, owner.key); !whole)
+      co_return whole.GetError();
+  }
   if (is_in_term && stored->head.sequence >= copy.head.sequence) {
     // A later controller's copy is no base for this store's next changes.
     if (stored->head.sequence > copy.head.sequence) keys_.reset();

@@ -5,19 +5,51 @@
 
 // See base/io/task.h for why no temporary is part of a co_await expression.
 namespace ronde {
+namespace {
+
+// The first fields of `CallCopy`.
+struct CopyOrigin {
+  CellId cell{};
+  uint32_t term = 0;
+
+  RONDE_SERIALIZE(cell, term)
+};
+
+bool IsOfRunningTakeover(const CallCopy& copy, const CellTable& table) {
+  const CellRecord* cell = table.FindCell(copy.cell);
+  return cell != nullptr && cell->protection.state == ProtectionState::kLost &&
+         cell->protection.partner == table.GetSelf().id && cell->protection.term == copy.term;
+}
+
+}  // namespace
 
 std::string GetTakeoverKey(CellId cell_id, const CallId& call_id) {
   return fmt::format("{}{}/{}", kCallTakeoverPrefix, ToInteger(cell_id), call_id);
 }
 
 Result<CallCopy> DecodeCallCopy(const std::vector<MetadataEntry>& entries) {
-  return entries.empty() ? CallCopy() : CallCopyFormat::Decode(entries[0].value, entries[0].key);
+  if (entries.empty()) return CallCopy();
+  Result<CallCopy> copy = CallCopyFormat::Decode(entries[0].value, entries[0].key);
+  if (copy) return copy;
+  const Result<CopyOrigin> origin = RecordFormat<CopyOrigin, 1>::Decode(entries[0].value, entries[0].key);
+  if (!origin) return origin.GetError();
+  return CallCopy{origin->cell, origin->term};
 }
 
-bool IsInherited(const CallCopy& copy, const CellTable& table) {
+bool IsInherited(const CallCopy& copy, const CellTable& table, uint32_t generation) {
+  return IsOfRunningTakeover(copy, table) || IsInheritedFromBackup(copy, table, generation);
+}
+
+bool IsInheritedFromBackup(const CallCopy& copy, const CellTable& table, uint32_t generation) {
   const CellRecord* cell = table.FindCell(copy.cell);
-  return cell != nullptr && cell->protection.state == ProtectionState::kLost &&
-         cell->protection.partner == table.GetSelf().id && cell->protection.term == copy.term;
+  if (cell == nullptr || copy.partner_generation.value_or(generation) >= generation ||
+      IsOfRunningTakeover(copy, table))
+    return false;
+  const CellProtection& protection = cell->protection;
+  // Two cells that both inherit a regional call would each take the other for its home, and delete their
+  // copies.
+  if (protection.state == ProtectionState::kLost && protection.partner != table.GetSelf().id) return false;
+  return protection.IsLost() || protection.loss_count > copy.loss_count;
 }
 
 bool IsCopiedKey(const CallId& call_id, std::string_view key) {

@@ -21,8 +21,11 @@ struct CallCopy {
   // Of that cell's protection. Zero while the copy is incomplete.
   uint32_t term = 0;
   CallHead head;
+  // Those of that protection. Absent up to release 0.3.0.
+  std::optional<uint32_t> partner_generation;
+  uint32_t loss_count = 0;
 
-  RONDE_SERIALIZE(cell, term, head)
+  RONDE_SERIALIZE(cell, term, head, partner_generation, loss_count)
 };
 using CallCopyFormat = RecordFormat<CallCopy, 1>;
 
@@ -38,10 +41,15 @@ using CallTakeoverFormat = RecordFormat<CallTakeover, 1>;
 inline constexpr std::string_view kCallTakeoverPrefix = "/ronde/calls/takeovers/";
 
 std::string GetTakeoverKey(CellId cell_id, const CallId& call_id);
-// `entries` is the result of reading a copy's key. An absent key is an incomplete copy.
+// `entries` is the result of reading a copy's key. An absent key is an incomplete copy. If only the head
+// cannot be decoded, the result has just `cell` and `term`. A user of the head decodes it with
+// `CallCopyFormat`.
 Result<CallCopy> DecodeCallCopy(const std::vector<MetadataEntry>& entries);
-// Whether `copy` is the state of a call that the local cell of `table` has to take over.
-bool IsInherited(const CallCopy& copy, const CellTable& table);
+// Whether `copy` is the state of a call that the local cell of `table` has to take over. `generation` is
+// that cell's.
+bool IsInherited(const CallCopy& copy, const CellTable& table, uint32_t generation);
+// Whether that is only so because a restore of the local cell has undone the takeover.
+bool IsInheritedFromBackup(const CallCopy& copy, const CellTable& table, uint32_t generation);
 // Whether a copy has `key` too.
 bool IsCopiedKey(const CallId& call_id, std::string_view key);
 

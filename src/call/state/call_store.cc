@@ -276,12 +276,22 @@ Result<CallRecord> CallStore::DecodeRecord(const MetadataResponse& response) {
   if (!copy) return copy.GetError();
   const CellTable& table = context_.home_claimer->GetTable();
   // The other keys then belong to the copy of a call that has its home elsewhere.
-  if (!IsInherited(*copy, table)) return CallRecord();
-  Result<CallRecord> record = DecodeCallReads(response, copy->head);
+  const uint32_t generation = GetGeneration(context_.membership.GetSelf().identity.incarnation);
+  if (!IsInherited(*copy, table, generation)) return CallRecord();
+  Result<CallCopy> whole = CallCopyFormat::Decode(response.reads[2][0].value, response.reads[2][0].key);
+  if (!whole) return whole.GetError();
   copy_revision_ = GetKeyRevision(response.reads[2]);
   lost_cell_id_ = copy->cell;
   lost_protection_ = table.FindCell(copy->cell)->protection;
-  return record;
+  if (IsInheritedFromBackup(*copy, table, generation)) {
+    // The takeover that the restore has undone has continued the recording, and has counted the usage.
+    whole->head.recording.reset();
+    lost_protection_ = {.generation = GetGeneration(copy->head.controller.incarnation),
+                        .partner_generation = *copy->partner_generation,
+                        .takeover_time = context_.scheduler.GetWallTime(),
+                        .clock_offset = lost_protection_.clock_offset};
+  }
+  return DecodeCallReads(response, whole->head);
 }
 
 InheritCall CallStore::CreateInheritance(uint64_t min_sequence) const {
@@ -608,7 +618,8 @@ std::vector<MetadataWrite> CallStore::CreateWrites(const Batch& batch) const {
   stored.head = {};
   stored.settings = {};
   std::vector<MetadataWrite> writes = CreateCallWrites(call_id_, stored, batch.changes);
-  if (context_.HasWebhook(call_id_)) {
+  // The copy of a backup does not show which commits the takeover has undone.
+  if (context_.HasWebhook(call_id_) && lost_protection_.IsLost()) {
     writes.push_back(
         {GetTakeoverKey(lost_cell_id_, call_id_),
          CallTakeoverFormat::Encode({lost_cell_id_, lost_protection_.term, committed_.head.sequence})});
