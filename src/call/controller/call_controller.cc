@@ -288,6 +288,9 @@ void CallController::AdoptState(const CallState& state, TimeDelta age) {
   const bool is_own_state = state.controller == state_.controller &&
                             state.version >= static_cast<uint64_t>(creation_time_.time_since_epoch().count());
   if (is_own_state || !IsInRecoveryPeriod()) return;
+  // A lost home's state adds no participant.
+  if (context_.membership.IsRemote(state.controller.id))
+    return roster_.AdoptState(state, [](NodeIdentity) { return true; });
   const Edge adopted_edge{.expiry_time = creation_time_ + kResumeGracePeriod};
   for (const Participant* participant : state.ListParticipants()) {
     edges_.try_emplace(participant->edge_node, adopted_edge);

@@ -555,9 +555,13 @@ void ControllerService::HandleReport(NodeIdentity edge_node, EdgeReport report,
                                      const Messenger::ResponseCallback<EdgeReport>& responder) {
   if (HomeClaimer* home = store_context_.home_claimer) {
     if (const Status status = home->GetLease().CheckHeld(); !status) return responder(status.GetError());
-    // The state of a lost home names its nodes, and its settings may lack a confirmed change.
+    // The state of a lost home names its nodes, and its settings may lack a confirmed change. Only the
+    // speakers' turns stay valid.
     if (report.previous_state && context_.membership.IsRemote(report.previous_state->controller.id)) {
-      report.previous_state.reset();
+      CallState turns;
+      turns.controller = report.previous_state->controller;
+      turns.publishers = std::move(report.previous_state->publishers);
+      report.previous_state = std::move(turns);
       report.previous_settings.reset();
     }
   }

@@ -84,6 +84,18 @@ TEST(RosterTest, RedialAfterTheLossOfItsEdgeKeepsItsSpeakerRank) {
   EXPECT_THAT(ListPublisherIds(roster), ElementsAre(3, 1));
 }
 
+TEST(RosterTest, RedialKeepsTheSpeakerRankOfAnAdoptedState) {
+  CallState state;
+  state.publishers = {CreateParticipant(2, kSecondEdge)};
+  state.publishers[0].turn_time = WallTime(10s);
+  Roster roster;
+  roster.AdoptState(state, [](NodeIdentity) { return true; });
+  Participant successor = CreateParticipant(3, kFirstEdge);
+  successor.identity = "2";
+  roster.ApplyReport(kFirstEdge, std::vector{CreateParticipant(1, kFirstEdge), successor}, kNow);
+  EXPECT_THAT(ListPublisherIds(roster), ElementsAre(3, 1));
+}
+
 TEST(RosterTest, ListsEarliestParticipantsPublishersAndActiveSpeakerOnlyOnRequest) {
   std::vector<Participant> report;
   for (uint64_t id = 1; id <= 200; ++id) {
