@@ -54,13 +54,24 @@ void CheckConnections(const RunHistory& history, const ClusterTimeline& cluster,
                          describe(), GetName(cluster.GetDefinition(*fault).action));
     });
   };
+  const auto is_in_own_region = [&](const ConnectionRecord& connection) {
+    return cluster.GetLayout().GetRegionOfNode(connection.node_id) == planned.region_index;
+  };
+  // A return to the client's region ends with a handover, whatever other fault lasts at that time.
+  const auto is_return = [&](const ConnectionRecord& connection) {
+    return connection.end_reason == "switched" && !is_in_own_region(connection) &&
+           std::ranges::any_of(connections, [&](const ConnectionRecord& next) {
+             return next.joined_time && next.joined_time == connection.end_time &&
+                    next.admitted_time.value_or(kNeverTime) <= *next.joined_time && is_in_own_region(next);
+           });
+  };
   for (const ConnectionRecord& connection : connections) {
     if (!connection.joined_time) continue;
     const RunTime end = std::min({connection.end_time.value_or(kNeverTime),
                                   connection.failure_time.value_or(kNeverTime), planned.leave_time});
     // A node that moves its clients for its load does so with or without the fault.
-    const bool has_lasted =
-        end >= planned.leave_time - kInFlightAllowance || connection.end_reason.starts_with("reconnect");
+    const bool has_lasted = end >= planned.leave_time - kInFlightAllowance ||
+                            connection.end_reason.starts_with("reconnect") || is_return(connection);
     check_interval(has_lasted ? *connection.joined_time : end, end, has_lasted, [&] {
       return fmt::format("lost its connection to node {} with {:?}", ToInteger(connection.node_id),
                          connection.end_reason);

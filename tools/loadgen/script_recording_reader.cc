@@ -56,7 +56,9 @@ void ScriptRecordingReader::SendJsonRequest(std::string method, std::string targ
 
 void ScriptRecordingReader::ListRecordings(const std::string& target, const std::string& start_after) {
   SendJsonRequest("GET", start_after.empty() ? target : target + "&start_after=" + start_after,
-                  [this, target](const json::value& page) {
+                  [this, target, start_after](const json::value& page) {
+                    if (page.at("is_complete") == false && scheduler_.GetNow() < deadline_)
+                      return ListRecordings(target, start_after);
                     for (const json::value& recording : GetArray(page, "recordings")) {
                       history_.recordings.push_back({GetString(recording, "recording_id")});
                       StopRecording(history_.recordings.size() - 1);
