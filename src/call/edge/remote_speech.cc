@@ -50,17 +50,16 @@ void SpeechForwarder::SetRecording(const std::optional<std::string>& recording_i
   const bool is_remote =
       recording_id && context_.membership.IsRemote(FindCallController(context_.membership, call_id_).id);
   const std::optional<std::string> remote_id = is_remote ? recording_id : std::nullopt;
-  is_recorded_ = recording_id.has_value();
   if (remote_id != recording_id_) {
     FinishStream();
     recording_id_ = remote_id;
     home_cell_ = context_.remote_cells->FindHome(call_id_).value_or(home_cell_);
     stream_id_ = context_.scheduler.GenerateRandom();
   }
-  // Both hold the speech until it is known which of them saves it.
+  // Both hold the speech, since either may have to save it in the next recording.
   local_sink_->SetRecording(is_remote ? std::nullopt : recording_id);
-  if (!is_recorded_) return held_speech_.MarkUnrecorded();
-  const HeldSpeech speech = std::exchange(held_speech_, {});
+  if (!recording_id) return held_speech_.MarkUnrecorded();
+  const HeldSpeech speech = held_speech_.StartRecording(*recording_id);
   if (is_remote) QueueHeldSpeech(speech);
 }
 
@@ -84,15 +83,15 @@ void SpeechForwarder::QueueHeldSpeech(const HeldSpeech& speech) {
 
 void SpeechForwarder::WritePacket(const std::string& identity, const FramePointer& packet, bool is_selected,
                                   TimeDelta queue_delay) {
-  if (recording_id_) return QueuePacket({identity, packet, is_selected}, queue_delay);
+  if (recording_id_) QueuePacket({identity, packet, is_selected}, queue_delay);
   local_sink_->WritePacket(identity, packet, is_selected, queue_delay);
-  if (!is_recorded_)
-    held_speech_.AddPacket({identity, packet, is_selected, context_.scheduler.GetNow() - queue_delay});
+  held_speech_.AddPacket({identity, packet, is_selected, context_.scheduler.GetNow() - queue_delay});
 }
 
 void SpeechForwarder::MarkDroppedPacket(const Frame& packet) {
-  if (!is_recorded_) return MarkDroppedInterval({}, {});
-  if (!recording_id_) return local_sink_->MarkDroppedPacket(packet);
+  local_sink_->MarkDroppedPacket(packet);
+  held_speech_.AddDiscardedInterval(context_.scheduler.GetNow(), context_.scheduler.GetNow());
+  if (!recording_id_) return;
   const auto header = std::make_shared<Frame>(packet);
   header->payload.clear();
   QueuePacket({.packet = header, .is_dropped = true}, {});
@@ -100,13 +99,13 @@ void SpeechForwarder::MarkDroppedPacket(const Frame& packet) {
 
 void SpeechForwarder::MarkDroppedInterval(TimeDelta start_age, TimeDelta end_age) {
   if (recording_id_) {
-    return QueuePacket(
+    QueuePacket(
         {.packet = std::make_shared<Frame>(), .is_dropped = true, .drop_duration = start_age - end_age},
         end_age);
   }
   local_sink_->MarkDroppedInterval(start_age, end_age);
   const Timestamp now = context_.scheduler.GetNow();
-  if (!is_recorded_) held_speech_.AddDiscardedInterval(now - start_age, now - end_age);
+  held_speech_.AddDiscardedInterval(now - start_age, now - end_age);
 }
 
 std::optional<TrackStatus> SpeechForwarder::GetTrackStatus() const {

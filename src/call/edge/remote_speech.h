@@ -89,8 +89,7 @@ class SpeechForwarder : public SpeechSink {
   const EdgeContext& context_;
   const CallId call_id_;
   const std::unique_ptr<SpeechSink> local_sink_;
-  bool is_recorded_ = false;
-  HeldSpeech held_speech_;                   // Until then.
+  HeldSpeech held_speech_;
   std::optional<std::string> recording_id_;  // Set only if the home is another cell.
   uint64_t stream_id_ = 0;
   std::optional<NodeIdentity> receiver_;

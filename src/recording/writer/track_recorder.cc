@@ -31,7 +31,12 @@ void TrackRecorder::SetRecording(const std::optional<std::string>& recording_id)
   if (!recording_id) return held_speech_.MarkUnrecorded();
   session_ = std::make_unique<Session>();
   session_->recording_id = *recording_id;
-  AddHeldSpeech(std::exchange(held_speech_, {}));
+  AddHeldSpeech(held_speech_.StartRecording(*recording_id));
+}
+
+void TrackRecorder::AdoptHeldSpeech(HeldSpeech speech) {
+  held_speech_ = std::move(speech);
+  if (session_) AddHeldSpeech(held_speech_.StartRecording(session_->recording_id));
 }
 
 void TrackRecorder::AddHeldSpeech(const HeldSpeech& speech) {
@@ -50,22 +55,21 @@ void TrackRecorder::AddHeldSpeech(const HeldSpeech& speech) {
 
 void TrackRecorder::WritePacket(const std::string& identity, const FramePointer& packet, bool is_selected,
                                 TimeDelta queue_delay) {
-  if (!session_)
-    return held_speech_.AddPacket({identity, packet, is_selected, scheduler_.GetNow() - queue_delay});
-  if (!EnsureWriter(queue_delay)) return;
+  held_speech_.AddPacket({identity, packet, is_selected, scheduler_.GetNow() - queue_delay});
+  if (!session_ || !EnsureWriter(queue_delay)) return;
   session_->assembler.AddPacket(identity, packet, is_selected, GetNow() - queue_delay);
   ++packet_count_;
 }
 
 void TrackRecorder::MarkDroppedPacket(const Frame& packet) {
-  if (!session_) return MarkDroppedInterval({}, {});
-  if (EnsureWriter({})) session_->assembler.MarkDroppedPacket(packet, GetNow());
+  held_speech_.AddDiscardedInterval(scheduler_.GetNow(), scheduler_.GetNow());
+  if (session_ && EnsureWriter({})) session_->assembler.MarkDroppedPacket(packet, GetNow());
 }
 
 void TrackRecorder::MarkDroppedInterval(TimeDelta start_age, TimeDelta end_age) {
   const Timestamp now = scheduler_.GetNow();
-  if (!session_) return held_speech_.AddDiscardedInterval(now - start_age, now - end_age);
-  if (EnsureWriter(start_age))
+  held_speech_.AddDiscardedInterval(now - start_age, now - end_age);
+  if (session_ && EnsureWriter(start_age))
     session_->assembler.MarkDroppedInterval(GetNow() - start_age, GetNow() - end_age);
 }
 

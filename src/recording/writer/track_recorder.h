@@ -28,10 +28,9 @@ class TrackRecorder : public SpeechSink {
     on_status_changed_ = std::move(callback);
   }
 
-  // For the sink that continues the recording of another one.
+  // For a sink that changes its recorder.
   HeldSpeech TakeHeldSpeech() { return std::exchange(held_speech_, {}); }
-  // A recording must be set.
-  void AddHeldSpeech(const HeldSpeech& speech);
+  void AdoptHeldSpeech(HeldSpeech speech);
   // Returns null unless a ledger accepts packets.
   std::shared_ptr<RecordingWriter> FindActiveWriter() const {
     std::shared_ptr<RecordingWriter> writer = session_ ? session_->writer.lock() : nullptr;
@@ -53,6 +52,8 @@ class TrackRecorder : public SpeechSink {
     std::set<std::string> identities;
   };
 
+  // A recording must be set.
+  void AddHeldSpeech(const HeldSpeech& speech);
   TimeDelta GetRecordingAge() const;
   CaptureTime GetNow() const;
   // Opens a ledger at the first packet, which arrived `age` ago. Returns false once the writer has ended.
@@ -66,7 +67,7 @@ class TrackRecorder : public SpeechSink {
   uint64_t& packet_count_;
   const WriterFactory start_writer_;
   std::unique_ptr<Session> session_;  // Null while no recording is known.
-  HeldSpeech held_speech_;            // Meanwhile.
+  HeldSpeech held_speech_;
   std::optional<TrackStatus> status_;
   std::function<void()> on_status_changed_ = [] {};
   Timer timer_;

@@ -32,6 +32,7 @@ class TrackRecorderPool::Sink : public SpeechSink {
 
   void SetRecording(const std::optional<std::string>& recording_id) override {
     if (recording_id == recording_id_) return recorder_->SetRecording(recording_id);
+    HeldSpeech held_speech = recorder_->TakeHeldSpeech();
     if (recording_id_) {
       if (recorder_->GetTrackStatus()) previous_recorder_ = recorder_;
       release_recorder_({*recording_id_, is_forwarded_, recorder_});
@@ -39,8 +40,8 @@ class TrackRecorderPool::Sink : public SpeechSink {
     }
     recording_id_ = recording_id;
     const auto idle = recording_id ? pool_.TakeRecorder(*recording_id, is_forwarded_) : nullptr;
+    (idle ? idle : recorder_)->AdoptHeldSpeech(std::move(held_speech));
     if (!idle) return recorder_->SetRecording(recording_id);
-    idle->AddHeldSpeech(recorder_->TakeHeldSpeech());
     UseRecorder(idle);
     on_status_changed_();
   }

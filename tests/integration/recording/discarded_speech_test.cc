@@ -25,6 +25,23 @@ class DiscardedSpeechTest : public ApiTest {
     path_ = "/v1/recordings/" + std::string(summary.at("recording_id").as_string());
     start_time_ = client_host_.GetWallTime();
   }
+  // The speaker's edge hears of the stop and the next start 0.5 s late.
+  void RestartRecordingInACut(const std::function<void(bool is_cut)>& set_cut) {
+    StartRecording();
+    world_.RunFor(3s);
+    set_cut(true);
+    const ClusterEndpoints& endpoints = cluster_.GetEndpoints();
+    client_host_.SendHttpRequest(endpoints.http_addresses[0],
+                                 {"POST", path_ + "/stop", "Bearer " + endpoints.keys.api_key}, 10s,
+                                 [](const Result<HttpResponse>&) {});
+    world_.RunFor(200ms);
+    const std::string first_path = path_;
+    StartRecording();
+    ASSERT_NE(path_, first_path);
+    world_.RunFor(500ms);
+    set_cut(false);
+    world_.RunFor(5s);
+  }
   void StartSpeaker(int node_index) {
     speaker_ = &Join("speaker", node_index);
     timer_.StartPeriodic(20ms);
@@ -94,6 +111,18 @@ TEST_F(DiscardedSpeechTest, PlaysTheSpeechBetweenTheStartAndTheFirstFrame) {
   EXPECT_LT(recording.at_pointer("/segments/0/time_offset_us").as_int64(), 0);
   EXPECT_EQ(recording.at_pointer("/segments/0/is_frame_rate_reduced"), false);
   EXPECT_EQ(recording.at("gaps"), json::array());
+}
+
+TEST_F(DiscardedSpeechTest, IsCompleteIfTheStartDirectlyFollowsAStop) {
+  Join("host", 0);
+  const int controller_index = RequestJson("GET", "/v1/calls/call").at("controller_node").to_number<int>();
+  const int edge_index = controller_index == 1 ? 2 : 1;
+  StartSpeaker(edge_index);
+  RestartRecordingInACut([&](bool is_cut) {
+    world_.GetNetwork().SetPartitioned(cluster_.GetNodeHost(controller_index),
+                                       cluster_.GetNodeHost(edge_index), is_cut);
+  });
+  EXPECT_THAT(StopAndExpectCoverage(), IsEmpty());
 }
 
 TEST_F(DiscardedSpeechTest, KeepsTheSpeechThatOvertakesTheSwitchToAStandby) {
@@ -421,6 +450,11 @@ TEST_F(RemoteSpeechTest, IsSavedOrMarkedIfACutDelaysTheNoticeOfTheStart) {
   cluster_.SetRegionPartitioned(kRemoteRegion, false);
   world_.RunFor(5s);
   StopAndExpectCoverage();
+}
+
+TEST_F(RemoteSpeechTest, IsCompleteIfTheStartDirectlyFollowsAStop) {
+  RestartRecordingInACut([this](bool is_cut) { cluster_.SetRegionPartitioned(kRemoteRegion, is_cut); });
+  EXPECT_THAT(StopAndExpectCoverage(), IsEmpty());
 }
 
 TEST_F(RemoteSpeechTest, IsMarkedThroughoutALongCut) {
