@@ -60,6 +60,9 @@
 - [EVENT-1: the write budget of a call limited the joins of a large event](calls/event_1_write_budget_limits_large_events.md)
 - [OPEN-13: a confirmed data message misses a recipient who reconnects (partly fixed)](calls/open_13_data_during_reconnect.md)
 - [LAST-1: a short outage after a takeover ends a live stream (open)](calls/last_1_short_outage_ends_stream.md)
+- [FIELD-3: a stream never tried its destination's second address](calls/field_3_stream_tries_one_address.md)
+- [GATE-7: a stream with a low bitrate stayed `live` long after its destination was gone](calls/gate_7_stalled_stream.md)
+- [SPEC-18, OPEN-65: deviations from RTMP](calls/spec_18_rtmp_deviations.md)
 
 ## Cells
 
@@ -77,6 +80,40 @@
 - [ADMIN-9: `retire-lost` lost usage that had long been final](cells/admin_9_usage_of_lost_cell.md)
 - [CELL-12: a move back to a region extended that region's recovery](cells/cell_12_return_extends_recovery.md)
 - [AFTER-5: a healthy cell stopped when its partner and one member of a distant directory went silent (partly fixed)](cells/after_5_silent_directory_member.md)
+- [ADMIN-11, DASH-1, DASH-3 and DASH-5: alerts and the dashboard missed faults, or showed old states](cells/admin_11_faults_of_one_cell.md)
+- [ADMIN-18: the directory's rebuild and a restored cell waited for each other](cells/admin_18_rebuild_deadlock.md)
+- [CELL-20: a cell stops its calls and recordings while it reaches neither its partner nor the directory (partly fixed)](cells/cell_20_partner_and_directory.md)
+- [CELL-36: a join was refused without a fault, and still reported](cells/cell_36_refused_join_is_reported.md)
+- [CELL-37: a takeover undid a confirmed join or leave](cells/cell_37_uncopied_join.md)
+- [The remaining comparisons of two cells' clocks](cells/clocks_of_other_cells.md)
+- [A call answered 404 just after its first join in another region](cells/first_join_reads_as_absent.md)
+- [LEAD-11: one undecodable copy kept a lost cell from returning (partly fixed)](cells/lead_11_undecodable_copy.md)
+- [LEAD-12: after a takeover, a pending dial ended with "etcd was restored from a backup"](cells/lead_12_dial_reason_after_takeover.md)
+- [LEAD-4: a call of thousands of sessions ended its cell's protection](cells/lead_4_large_call_ends_protection.md)
+- [OPEN-29: a directory that lost only its last writes gave a call two homes](cells/open_29_lost_claim.md)
+- [OPEN-33, LEAD-7: a takeover could find half a commit](cells/open_33_split_copy.md)
+- [OPEN-38: a tenant's limit can be exceeded across cells](cells/open_38_limits_across_cells.md)
+- [OPEN-44: a cell that was lost without protection seemed impossible to retire](cells/open_44_unprotected_cell_lost.md)
+- [CELL-3, HOST-3, CELL-31 and CELL-14 stay open](cells/open_outages.md)
+- [A room that dialled again after its cell's loss was no longer the main view](cells/redial_loses_speaker_rank.md)
+- [REGION-12: two regions that were cut apart lost each other's media, although both reached the home](cells/region_12_cut_between_remote_regions.md)
+- [REGION-13: after a route had become much longer, the API refused the other region's calls for 45 s](cells/region_13_stale_round_trip.md)
+- [REGION-19, CELL-21, OPEN-37: the events of a former home arrived after later ones](cells/region_19_event_order.md)
+- [REGION-3: a stop during a takeover made a node answer 404 for the lost cell's recording](cells/region_3_stop_hides_recording.md)
+- [REGION-4: a preview said that a recorded call was empty and not recorded](cells/region_4_preview_at_former_home.md)
+- [REGION-5: a node that restarted in a released cell never got a lease](cells/region_5_release_only_in_memory.md)
+- [REGION-7: a cell that received nothing stopped its calls, and was never taken over](cells/region_7_one_way_cut.md)
+- [SKEW-1: after a resume, a viewer got no video from a cell with an earlier clock](cells/skew_1_resumed_viewer_waits_for_another_clock.md)
+- [SKEW-2: after a takeover, a composite could start with a lower epoch](cells/skew_2_composite_before_inherited_head.md)
+- [A change took over 5 s to be refused without etcd](cells/slow_refusal_across_cells.md)
+- [SPEC-10: a transaction with only conditions was not linearizable](cells/spec_10_condition_without_operation.md)
+- [A start or stop that a takeover had undone stayed in the lost cell's catalog](cells/undone_recording_change.md)
+- [ZONE-1: in a drained region, a move to a new call answered 200, and left the participant in no call](cells/zone_1_move_without_home.md)
+- [ZONE-2: the restore of a lost cell extended its recordings over the whole outage](cells/zone_2_restore_extends_lost_recording.md)
+- [ZONE-2c: a partner that was restored from before its takeover lost the inherited calls' settings](cells/zone_2c_restore_undoes_takeover.md)
+- [ZONE-5: while a cluster became the first cell, its restarted nodes refused most calls](cells/zone_5_conversion_refuses_calls.md)
+- [ZONE-6: a new cell without nodes blocked its region, and could not be removed](cells/zone_6_cell_without_nodes.md)
+- [ZONE-7, ZONE-8: two waits after a retirement and a restore](cells/zone_7_8_retired_and_restored_cell.md)
 
 ## Clients
 
@@ -134,6 +171,16 @@
 - [USE-4, USE-5, USE-7, HOST-3: a moderator or a moved participant was not told what had happened](clients/use_4_outcomes_of_moderation.md)
 - [RELOC-2: a move to a breakout that crossed a switch ended the SDK's call](clients/reloc_2_move_crosses_switch.md)
 - [RELOC-5: relocated clients returned to the node that had been slow](clients/reloc_5_return_to_recovered_node.md)
+- [DASH-6 to DASH-10: faults of the dashboard and the report](clients/dash_6_dashboard.md)
+- [GATE-10: after an outage of the network, the SDK's failovers took 5 s](clients/gate_10_throttled_websockets.md)
+- [GATE-11: a moderator's request never settled](clients/gate_11_unsettled_requests.md)
+- [LINK-4: a generated camera arrived in half its size, while `delivery` reported the full one](clients/link_4_generated_camera.md)
+- [LINK-8: `readAudio` threw when its failover reached one full node](clients/link_8_full_node_ends_reader.md)
+- [OPEN-35: a large static screen had no still picture](clients/open_35_still_picture_limits.md)
+- [OPEN-49: Chromium failed to start a live playlist](clients/open_49_live_playback_start.md)
+- [OPEN-60, OPEN-65: WHIP and WHEP in a failover, and a test of video on lossy links](clients/open_60_whip_and_failover.md)
+- [OPEN-69: a static screen kept an outdated slide without a flag](clients/open_69_outdated_last_slide.md)
+- [OPEN-70: a discarded AV1 picture went unnoticed without dependency descriptors (partly fixed)](clients/open_70_av1_without_descriptors.md)
 
 ## Crashes
 
@@ -215,6 +262,7 @@
 - [Known issue 6.5: a viewer waits for a periodic keyframe](known_issues/known_6_5_viewer_waits_for_keyframe.md)
 - [Known issue 6.8: a queue was taken for a slow clock (partly fixed)](known_issues/known_6_8_queue_taken_for_slow_clock.md)
 - [OPEN-18 and OPEN-21 to 24: removals and restrictions that do not hold](known_issues/open_18_21_24_access.md)
+- [OPEN-47: a node has no lease and is not revoked (open)](known_issues/open_47_no_lease_and_no_revocation.md)
 
 ## Operations
 
@@ -278,6 +326,15 @@
 - [READ-9: usage counted an outage of all nodes](operations/read_9_usage_counts_outage.md)
 - [SPEC-8: batches ignored etcd's quota](operations/spec_8_batches_ignore_quota.md)
 - [LATE-2: a node of 0.3.0 cannot take over a call with patched settings](operations/late_2_patched_settings_in_an_upgrade.md)
+- [ADMIN-15: the upgrade of a restored 0.1.0 cluster was taken for a new restore](operations/admin_15_upgrade_taken_for_restore.md)
+- [ADMIN-16: `ronde cluster restore --lost` never ended if the lost nodes had an archive page](operations/admin_16_restore_without_archive_page.md)
+- [ADMIN-6: `ronde cluster restore` answered for the cell that received it](operations/admin_6_restore_in_another_cell.md)
+- [ADMIN-7: the upgrade from 0.2.1 dated a running recording's stop at its start](operations/admin_7_upgrade_misdates_stop.md)
+- [A partly copied key file, and a refused retirement](operations/partial_key_file_and_refused_retirement.md)
+- [SPEC-3: the manual could not replace two control hosts](operations/spec_3_two_control_hosts.md)
+- [USE-6: a key rotation revoked all short PINs, unannounced](operations/use_6_rotation_revokes_short_pins.md)
+- [USE-8 to USE-11, OPEN-42: the command line and the package](operations/use_8_to_11_command_line.md)
+- [ZONE-3, ZONE-4: usage still counted two kinds of outage](operations/zone_3_4_usage_counts_outage.md)
 
 ## Privacy
 
@@ -339,6 +396,7 @@
 - [MEETING-2: a guest who was admitted after a meeting's loss could enter its recording or stream](privacy/meeting_2_admission_after_loss.md)
 - [OPEN-18: after a restore, a removal was confirmed while cut-off nodes served the participant](privacy/open_18_removal_after_restore.md)
 - [OPEN-21: the PINs, SIP credentials and playback links of a removed key stayed valid](privacy/open_21_removed_key.md)
+- [PROMISE-1: a stall across an unmute released what was said during the mute](privacy/promise_1_muted_speech_released.md)
 
 ## Recordings
 
@@ -416,6 +474,18 @@
 - [OPEN-7, OPEN-71: replicas were dropped although the bucket lacked a good copy](recordings/open_7_71_drop_without_good_copy.md)
 - [RELOC-4 (SPEECH-5): a saturated node dropped recorded speech without a marker](recordings/reloc_4_stale_speech.md)
 - [A handover from a slow node lost speech without a marker](recordings/slow_node_handover_speech.md)
+- [LINK-1: one malformed Opus packet ended a browser's playback of a recording](recordings/link_1_malformed_opus.md)
+- [LINK-6: turning on a camera that is not 1280×720 cut the speaker's speech](recordings/link_6_camera_start_drops_speech.md)
+- [LINK-7: after a step of an uplink's delay, a crash lost 5 s of speech](recordings/link_7_delay_step_and_crash.md)
+- [LINK-9: of a microphone that runs 6 to 25% fast, only the last 30 s were recorded](recordings/link_9_fast_sender.md)
+- [OPEN-23: a deleted recording is listed after a restore without its disks (no fix is possible)](recordings/open_23_deletion_after_restore.md)
+- [OPEN-8: repair waited 15 minutes after a zone's failure](recordings/open_8_repair_waits_for_a_zone.md)
+- [PROMISE-2: on slow disks, one node's failure stopped saving and repair](recordings/promise_2_slow_disks.md)
+- [PROMISE-3: a speech segment of over 8 MiB blocked its ledger for good](recordings/promise_3_oversized_speech_segment.md)
+- [PROMISE-4: a mute, a leave or a resume discarded the speech in a slow node's queue](recordings/promise_4_signalling_overtakes_speech.md)
+- [SKEW-3: a recording that directly followed another one lacked its first speech](recordings/skew_3_start_after_stop_loses_speech.md)
+- [SPEC-5, FIELD-13 and SPEC-11 to 14: uploads broke the rules of some S3 stores](recordings/spec_5_rules_of_object_stores.md)
+- [SPEC-9: a live playlist changed its target duration](recordings/spec_9_target_duration.md)
 
 ## Regressions
 
@@ -497,6 +567,21 @@
 - [OPEN-48: repeated crashes quarantine all RTP ports](rooms/open_48_quarantined_ports.md)
 - [RELOC-1: a relocation during an outage of etcd hung up rooms](rooms/reloc_1_relocation_without_etcd.md)
 - [RELOC-3: a relocated room's previous node answered 481](rooms/reloc_3_previous_node_answers_481.md)
+- [FIELD-14: a phone that sends RTP from another port heard nothing](rooms/field_14_asymmetric_rtp.md)
+- [FIELD-4: a request in the early dialog of a dial got 481](rooms/field_4_early_dialog.md)
+- [FIELD-5: a redirect with a URI parameter was not followed](rooms/field_5_redirect.md)
+- [FIELD-6: a path without IP fragments lost every dial's INVITE](rooms/field_6_fragmented_invite.md)
+- [FIELD-7: the ACK and the BYE went to a load balancer that had left the path](rooms/field_7_contact_host.md)
+- [FIELD-8: a repeated INVITE reused its nonce count](rooms/field_8_nonce_count.md)
+- [FIELD-9: a dial hid its connection error for 32 s](rooms/field_9_connection_error.md)
+- [GATE-6: a standby with an outdated copy hung up a room that had moved](rooms/gate_6_outdated_standby.md)
+- [LINK-2: `*6` was ignored after a transfer changed how keys are sent](rooms/link_2_key_path_after_transfer.md)
+- [LINK-3: an RTP restart within a stream's first 5 s dropped up to 5 s of speech](rooms/link_3_early_rtp_restart.md)
+- [OPEN-65: the node ignored limits in a peer's SDP](rooms/open_65_sdp_limits.md)
+- [OPEN-66: a crash left a callee in a silent call, or a room presenting to nobody](rooms/open_66_unreplicated_answer_and_grant.md)
+- [SPEC-15, SPEC-16: a second path, a BYE before the ACK, and glare](rooms/spec_15_16_transactions.md)
+- [SPEC-6: one failed session refresh ended a call](rooms/spec_6_failed_refresh.md)
+- [SPEC-7, SPEC-17: a room and its node disagreed about the floor](rooms/spec_7_floor_release.md)
 
 ## Simulation
 
@@ -512,6 +597,7 @@
 - [CHECK-5, CHECK-6, CHECK-10: the recording checks skipped too much](simulation/check_5_6_10_speech_check.md)
 - [OPEN-58: shed clients, recording gaps and a second copy in `global_peak`](simulation/open_58_global_peak.md)
 - [A tile was 420 ms late without a flag](simulation/seed_7181_queue_taken_for_slow_clock.md)
+- [CELL-11: simulated clients left a healthy region when one of its cells was down](simulation/cell_11_region_probes.md)
 
 ## Timing
 
@@ -530,6 +616,7 @@
 - [BOUND-2: four requests with one link delayed another recording's playback](timing/bound_2_link_delays_other_playback.md)
 - [LOAD-4: HLS viewers put gaps in another call's recording](timing/load_4_playback_stalls_composites.md)
 - [OPEN-55: a preempted rendition stopped without a notice](timing/open_55_preemption_without_notice.md)
+- [Steps of RTP timestamps shifted audio feeds, and froze tiles](timing/rtp_timestamp_steps.md)
 
 ## Webhooks
 
@@ -542,3 +629,6 @@
 - [LEAD-9: an unreadable page stopped the webhooks of other tenants](webhooks/lead_9_unreadable_page_blocks_tenants.md)
 - [OPEN-51: the outbox grew in etcd while no page could be written](webhooks/open_51_outbox_fills_etcd.md)
 - [OPEN-10: the events of a page are lost with its three disks (open)](webhooks/open_10_lost_page.md)
+- [CELL-38: a recording that began after the backup got no `recording.stopped`](webhooks/cell_38_stop_after_restore.md)
+- [LINK-5: a 200 whose body did not end was no acknowledgement](webhooks/link_5_body_without_end.md)
+- [OPS-4: a new controller reported and billed departures late](webhooks/ops_4_late_departures.md)

@@ -36,11 +36,13 @@
 - [Hand the call state from controller to controller through the edges](controller_handover.md)
 - [What the fixes of 0.2.1 cost together](cost_of_correctness_fixes.md)
 - [The dashboard and the page of `--html`](dashboard.md)
+- [A log of recent data messages](data_log.md)
 - [Limits on the memory and pixel rate of one source](decoder_limits.md)
 - [A delayed stop stopped a later recording](delayed_stop_of_later_recording.md)
 - [Following the deployment guide](deployment_guide.md)
 - [Streams that browsers never send](device_streams.md)
 - [Dialling out without ringing twice](dial_out.md)
+- [Detecting the loss of the directory's last writes](directory_tail_loss.md)
 - [Frames that the sender discards](discarded_frames.md)
 - [Every accepted packet is saved or marked](discarded_speech.md)
 - [Drain and decommission](drain.md)
@@ -71,6 +73,7 @@
 - [Join and switch time](keyframe_cache.md)
 - [An encoder's keyframe rate after a failover](keyframe_rate_of_encoders.md)
 - [When a tile is late](late_tiles.md)
+- [A cell's lease from the votes of its partner's monitors](lease_votes.md)
 - [Leases, revocation and the control-plane exception](leases_and_revocation.md)
 - [Lip sync from sender reports](lip_sync.md)
 - [A listing just after a restore claimed to be complete](listing_during_restore.md)
@@ -95,6 +98,7 @@
 - [Moving a participant to another call](moves.md)
 - [A range request to the object store can be answered with other bytes](object_range_responses.md)
 - [Offers that were accepted although their media could not flow](offers_without_media.md)
+- [One rule for a call's copy](one_rule_for_copies.md)
 - [Serving the admitted calls under overload](overload_shedding.md)
 - [What a node measures to know that it is full](overload_signals.md)
 - [Own decoders for VP8 and H.264](own_decoders.md)
@@ -125,6 +129,7 @@
 - [Recordings in object storage](recording_upload.md)
 - [A room that dials again sees no older tile (2.3)](redial_tile_order.md)
 - [Simulating and checking several cells](regional_checker.md)
+- [What the random seeds with regions found](regional_seeds.md)
 - [A relay tree that the subscribers build and repair](relay_tree.md)
 - [Comparison with the last release](release_comparison.md)
 - [Moving work off a saturated node](relocation.md)
@@ -151,6 +156,7 @@
 - [Recover a lost frame before a pause, and do not wait for an absent layer](silent_losses.md)
 - [Modelling CPU time, bandwidth and etcd in the simulator](simulated_resources.md)
 - [Capture times across simulcast layers](simulcast_capture_times.md)
+- [Deviations from the SIP, SDP and BFCP specifications](sip_deviations.md)
 - [SIP dialogs belong to the call state](sip_dialogs_in_call_state.md)
 - [Time to set up a SIP call](sip_setup.md)
 - [SIP rooms and their takeover](sip_takeover.md)
