@@ -1,6 +1,7 @@
 // A cell's lease from the votes of its partner's monitors. See docs/develop/cell-takeover.md.
 
 #include "cluster/cells/lease_voter.h"
+#include "cluster/membership/membership_keys.h"
 #include "tests/integration/cells/cell_takeover_test_support.h"
 
 namespace ronde::tools {
@@ -57,7 +58,7 @@ TEST_F(LeaseVoteTest, ThreeMonitorsSuffice) {
   EXPECT_TRUE(KeepsLease(5 * home_, 20s));
 }
 
-// Only a stopped etcd keeps the partner from fencing a cell whose lease key does not change.
+// The lease key does not change, and the partner's node reaches its etcd and the directory.
 TEST_F(LeaseVoteTest, PartnerDoesNotFenceACellThatHoldsVotes) {
   SetHomeCutOffFromDirectory();
   SetPartnerMonitorsCutOffFromEtcd(3);
@@ -73,6 +74,34 @@ TEST_F(LeaseVoteTest, PartnerDoesNotFenceACellThatHoldsVotes) {
   SetCellCutOff(home_, true);
   ASSERT_TRUE(world_.RunUntil([&] { return IsHomeFenced(); }, kTakeoverDeadline));
   EXPECT_FALSE(HasLease(5 * home_));
+}
+
+// A node has no handler for the requests, like a monitor of 0.3.0.
+TEST_F(LeaseVoteTest, MonitorOfRelease030ConsentsAndDoesNotVote) {
+  const EdgeContext& context = cluster_.FindIncarnation(0)->GetEdge().GetContext();
+  const std::vector addresses{context.membership.FindNode(NodeId{1})->peer_address};
+  std::optional<bool> has_consent;
+  std::optional<bool> has_votes;
+  TaskSet tasks(context.scheduler);
+  tasks.AddTask(CollectFenceConsents(context.messenger, addresses, {}),
+                [&](bool result) { has_consent = result; });
+  tasks.AddTask(CollectLeaseVotes(context.messenger, addresses, {}),
+                [&](bool result) { has_votes = result; });
+  world_.RunFor(1s);
+  EXPECT_EQ(has_consent, true);
+  EXPECT_EQ(has_votes, false);
+}
+
+TEST_F(LeaseVoteTest, NodeOfRelease030InThePartnerEndsTheVotes) {
+  simulation::SimulatedMetadataService& service = cluster_.GetMetadataService(partner_);
+  const MetadataEntry entry = service.ReadRange({std::string(kNodePrefix), /*is_prefix=*/true}).back();
+  NodeRecord node = *DecodeNodeRecord(entry);
+  node.can_play_all_speech.reset();
+  ASSERT_TRUE(service.ApplyTransaction({.writes = {{entry.key, EncodeNodeRecord(node, 0)}}}));
+  world_.RunFor(20ms);
+  cluster_.SetDirectoryKilled(true);
+  service.SetAvailable(false);
+  EXPECT_FALSE(KeepsLease(5 * home_, 3s));
 }
 
 TEST_F(LeaseVoteTest, FencedCellGetsNoVotes) {
