@@ -224,6 +224,10 @@ Task<CallStore::Reservation> CallStore::ReserveCapacity() {
 }
 
 Task<Result<bool>> CallStore::CommitCommands(const Reservation& reservation) {
+  if (context_.tenants != nullptr && committed_.head.meter && is_usable_) {
+    const Status status = context_.tenants->GetHeartbeat().CheckLocalOutages(*committed_.head.meter);
+    if (!status) co_return status.GetError();
+  }
   const Batch batch = PrepareBatch(reservation);
   was_batch_full_ = batch.IsFull();
   if (!batch.needs_write && batch.results.empty()) {

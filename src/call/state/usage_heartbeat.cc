@@ -22,6 +22,11 @@ constexpr TimeDelta kLeaseCheckInterval = 1s;
 // Each lasts over kMaxFailoverDuration, so more do not fit between two confirmations of a meter.
 constexpr size_t kMaxOutageCount = 32;
 constexpr TimeDelta kRequestTimeout = 500ms;
+// Requests can be lost right after a pause or a partition.
+constexpr int kQueryAttemptCount = 4;
+constexpr TimeDelta kQueryRetryDelay = 250ms;
+// Exceeds the duration of a query, so that a node without a lease can still commit.
+constexpr TimeDelta kMaxUnqueriedDuration = 5s;
 
 struct HeartbeatRecord {
   WallTime time;
@@ -67,7 +72,24 @@ Task<bool> IsRunning(Messenger& messenger, NodeIdentity node) {
   co_return response && *response == node;
 }
 
+// Whether half of `node_count` nodes run, if `running_count` do in a sample of `candidate_count` of them.
+bool IsQuorum(size_t running_count, size_t sample_count, size_t candidate_count, size_t node_count) {
+  return running_count > 0 && running_count * candidate_count * 2 >= node_count * sample_count;
+}
+
+std::vector<NodeIdentity> SampleNodes(const std::vector<NodeIdentity>& nodes) {
+  std::vector<NodeIdentity> sample(std::min(nodes.size(), kMaxSampledNodeCount));
+  for (size_t index = 0; index < sample.size(); ++index)
+    sample[index] = nodes[index * nodes.size() / sample.size()];
+  return sample;
+}
+
 }  // namespace
+
+struct UsageHeartbeat::LeaseHistoryRequest {
+  static constexpr MessageType kType{"usage.lease_history", PriorityChannel::kControl};
+  using Response = std::vector<Interval>;
+};
 
 UsageHeartbeat::UsageHeartbeat(Scheduler& scheduler, Messenger& messenger, const Membership& membership,
                                MetadataStore& store)
@@ -80,6 +102,10 @@ UsageHeartbeat::UsageHeartbeat(Scheduler& scheduler, Messenger& messenger, const
           [this](const MessageSender&, const IncarnationRequest&, const auto& responder) {
             responder(membership_.GetSelf().identity);
           })),
+      history_handler_(messenger.RegisterRequestHandler<LeaseHistoryRequest>(
+          [this](const MessageSender&, const LeaseHistoryRequest&, const auto& responder) {
+            responder(ListLeaseIntervals());
+          })),
       tasks_(scheduler) {
   lease_timer_.StartPeriodic(kLeaseCheckInterval);
 }
@@ -88,18 +114,116 @@ void UsageHeartbeat::CheckLease() {
   const Timestamp now = scheduler_.GetNow();
   if (now - lease_time_ > kMaxFailoverDuration) {
     const WallTime end_time = scheduler_.GetWallTime();
-    if (outages_.empty() || outages_.back().lease_time != lease_time_)
-      outages_.push_back({lease_time_, end_time - (now - lease_time_)});
-    outages_.back().end_time = end_time;
-    if (outages_.size() > kMaxOutageCount) outages_.pop_front();
+    if (!std::exchange(is_in_outage_, true)) {
+      const WallTime start_time = end_time - (now - lease_time_);
+      outages_.push_back({start_time, start_time});
+    }
+    const WallTime previous_end_time = std::exchange(outages_.back().end_time, end_time);
+    if (unconfirmed_outages_.empty() || unconfirmed_outages_.back().end_time != previous_end_time)
+      unconfirmed_outages_.push_back({previous_end_time, end_time});
+    unconfirmed_outages_.back().end_time = end_time;
+    unqueried_duration_ += std::max(end_time - previous_end_time, TimeDelta());
+    if (outages_.size() > kMaxOutageCount) {
+      history_start_time_ = outages_.front().end_time;
+      outages_.pop_front();
+    }
+    while (unconfirmed_outages_.size() > kMaxOutageCount) unconfirmed_outages_.pop_front();
   }
-  if (membership_.HasLease()) lease_time_ = now;
+  if (!membership_.HasLease()) return;
+  lease_time_ = now;
+  is_in_outage_ = false;
+}
+
+std::vector<UsageHeartbeat::Interval> UsageHeartbeat::ListLeaseIntervals() {
+  CheckLease();
+  std::vector<Interval> intervals;
+  intervals.reserve(outages_.size() + 1);
+  WallTime start_time = history_start_time_;
+  for (const Interval& outage : outages_)
+    intervals.push_back({std::exchange(start_time, outage.end_time), outage.start_time});
+  if (!is_in_outage_) intervals.push_back({start_time, scheduler_.GetWallTime()});
+  return intervals;
+}
+
+void UsageHeartbeat::StartOutageQuery() {
+  if (unqueried_duration_ > 0us && !std::exchange(is_querying_, true))
+    tasks_.AddTask(QueryOutages(), [this](bool) { is_querying_ = false; });
+}
+
+// This node's own outage says nothing about the others, since none is revoked while etcd or the monitors are
+// down.
+Task<bool> UsageHeartbeat::QueryOutages() {
+  const NodeIdentity self = membership_.GetSelf().identity;
+  // The silence of the others means nothing while this node is still cut off.
+  const std::string key = GetHeartbeatKey(self);
+  const Result<MetadataResponse> response = co_await ReadKey(store_, key);
+  if (!response) co_return false;
+  CheckLease();
+  const TimeDelta queried_duration = unqueried_duration_;
+  std::vector<NodeIdentity> peers;
+  for (const NodeRecord& node : membership_.GetLiveNodes()) {
+    if (node.identity != self) peers.push_back(node.identity);
+  }
+  std::vector<NodeIdentity> pending_peers = SampleNodes(peers);
+  const size_t sample_count = pending_peers.size();
+  std::vector<Interval> lease_intervals;
+  for (int attempt = 0; attempt < kQueryAttemptCount && !pending_peers.empty(); ++attempt) {
+    if (attempt > 0) co_await SleepFor(scheduler_, kQueryRetryDelay);
+    const std::vector<NodeIdentity> callees = std::exchange(pending_peers, {});
+    std::vector<Channel<Result<std::vector<Interval>>>> responses(callees.size());
+    for (size_t index = 0; index < callees.size(); ++index)
+      messenger_.Call(callees[index].id, LeaseHistoryRequest(), kRequestTimeout,
+                      responses[index].CreateCallback());
+    for (size_t index = 0; index < callees.size(); ++index) {
+      const Result<std::vector<Interval>> history = co_await responses[index].Receive();
+      if (history) {
+        lease_intervals.insert(lease_intervals.end(), history->begin(), history->end());
+      } else {
+        pending_peers.push_back(callees[index]);
+      }
+    }
+    ConfirmOutages(lease_intervals, sample_count, peers.size());
+  }
+  unqueried_duration_ -= queried_duration;
+  co_return true;
+}
+
+void UsageHeartbeat::ConfirmOutages(const std::vector<Interval>& lease_intervals, size_t sample_count,
+                                    size_t peer_count) {
+  for (const Interval& outage : std::exchange(unconfirmed_outages_, {})) {
+    for (WallTime time = outage.start_time; time < outage.end_time;) {
+      // Until the next change of the number of leases.
+      Interval part{time, outage.end_time};
+      size_t lease_count = 0;
+      for (const Interval& lease : lease_intervals) {
+        if (lease.end_time <= time) continue;
+        if (lease.start_time <= time) ++lease_count;
+        part.end_time = std::min(part.end_time, lease.start_time <= time ? lease.end_time : lease.start_time);
+      }
+      time = part.end_time;
+      if (IsQuorum(lease_count, sample_count, peer_count, peer_count + 1)) continue;
+      if (unconfirmed_outages_.empty() || unconfirmed_outages_.back().end_time != part.start_time)
+        unconfirmed_outages_.push_back(part);
+      unconfirmed_outages_.back().end_time = part.end_time;
+    }
+  }
+}
+
+Status UsageHeartbeat::CheckLocalOutages(const UsageMeter& meter) {
+  CheckLease();
+  if (unqueried_duration_ <= kMaxUnqueriedDuration || unconfirmed_outages_.empty() ||
+      unconfirmed_outages_.back().end_time <= GetConfirmationTime(meter))
+    return kOk;
+  StartOutageQuery();
+  return Error{ErrorCode::kUnavailable,
+               fmt::format("node_id={} had no lease, and has yet to learn whether the other nodes have run",
+                           ToInteger(membership_.GetSelf().identity.id))};
 }
 
 bool UsageHeartbeat::SkipLocalOutages(UsageMeter& meter) {
   CheckLease();
   bool has_changed = false;
-  for (const Outage& outage : outages_) {
+  for (const Interval& outage : unconfirmed_outages_) {
     // An end in the future is from before a step of the clock.
     if (outage.end_time <= GetConfirmationTime(meter) || outage.end_time > scheduler_.GetWallTime()) continue;
     // Unlike after a failover, the recording and the encoders continue without another command.
@@ -124,6 +248,8 @@ Task<bool> UsageHeartbeat::WriteHeartbeats() {
   const NodeIdentity self = membership_.GetSelf().identity;
   while (!handle_.expired()) {
     if (membership_.HasLease()) {
+      // A node that restarts before the next commit would forget its leases.
+      StartOutageQuery();
       MetadataTransaction write;
       write.conditions = {MakeRegisteredCondition(self)};
       write.writes = {{GetHeartbeatKey(self), HeartbeatFormat::Encode({scheduler_.GetWallTime()})}};
@@ -178,17 +304,16 @@ Task<bool> UsageHeartbeat::HasSurvivingQuorum(Epoch epoch) {
   for (const NodeRecord& node : membership_.GetLiveNodes()) {
     if (ToInteger(node.identity.incarnation) < ToInteger(epoch)) old_nodes.push_back(node.identity);
   }
-  const size_t sample_count = std::min(old_nodes.size(), kMaxSampledNodeCount);
+  const std::vector<NodeIdentity> sample = SampleNodes(old_nodes);
   std::vector<Task<bool>> requests;
-  requests.reserve(sample_count);
-  for (size_t index = 0; index < sample_count; ++index)
-    requests.push_back(IsRunning(messenger_, old_nodes[index * old_nodes.size() / sample_count]));
+  requests.reserve(sample.size());
+  for (const NodeIdentity& node : sample) requests.push_back(IsRunning(messenger_, node));
   size_t running_count = 0;
   for (const Task<bool>& request : requests) {
     const bool is_running = co_await request;
     if (is_running) ++running_count;
   }
-  co_return running_count > 0 && 2 * running_count* old_nodes.size() >= node_count* sample_count;
+  co_return IsQuorum(running_count, sample.size(), old_nodes.size(), node_count);
 }
 
 Task<Result<WallTime>> FindUsageEnd(MetadataStore& store, NodeIdentity controller, WallTime confirmation_time,

@@ -29,18 +29,27 @@ class UsageHeartbeat {
   // `confirmation_time` is that of the call's meter.
   Task<Result<std::optional<WallTime>>> FindOutageStart(NodeIdentity controller, WallTime confirmation_time);
 
-  // Removes the times after the meter's last change in which this node was paused or had no lease. It would
-  // have been revoked if most nodes had run. Returns true if it has changed `meter`.
+  // Fails while the other nodes have yet to be asked about a time that `SkipLocalOutages` would remove.
+  Status CheckLocalOutages(const UsageMeter& meter);
+  // Removes the times after the meter's last change in which this node was paused or had no lease, unless at
+  // least half of the nodes are known to have had theirs. Returns true if it has changed `meter`.
   bool SkipLocalOutages(UsageMeter& meter);
 
  private:
-  struct Outage {
-    Timestamp lease_time;  // The last time with a lease before it.
+  struct Interval {
     WallTime start_time;
     WallTime end_time;
+
+    RONDE_SERIALIZE(start_time, end_time)
   };
+  struct LeaseHistoryRequest;
 
   void CheckLease();
+  std::vector<Interval> ListLeaseIntervals();
+  void StartOutageQuery();
+  Task<bool> QueryOutages();
+  // `lease_intervals` are those of a sample of `sample_count` of the `peer_count` other nodes.
+  void ConfirmOutages(const std::vector<Interval>& lease_intervals, size_t sample_count, size_t peer_count);
   Task<bool> WriteHeartbeats();
   Task<Status> DeleteOldHeartbeats();
   // Whether at least half of the nodes have registered before `epoch`, and still run.
@@ -54,9 +63,18 @@ class UsageHeartbeat {
   bool is_writing_ = false;
   bool has_deleted_old_heartbeats_ = false;
   Timestamp lease_time_ = scheduler_.GetNow();
-  std::deque<Outage> outages_;
+  bool is_in_outage_ = false;
+  // `outages_` has all of this node's since then.
+  WallTime history_start_time_ = scheduler_.GetWallTime();
+  std::deque<Interval> outages_;
+  // The parts of `outages_` in which the other nodes are not known to have run.
+  std::deque<Interval> unconfirmed_outages_;
+  // Of the outages since the start of the last finished query.
+  TimeDelta unqueried_duration_{};
+  bool is_querying_ = false;
   Timer lease_timer_;
   Registration incarnation_handler_;
+  Registration history_handler_;
   TaskSet tasks_;
 };
 
