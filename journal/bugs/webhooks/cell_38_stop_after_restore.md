@@ -10,6 +10,8 @@ Found by a model tester in random simulations.
 
 **Tests.** `ClusterRestoreTest.ReportsTheStopOfARecordingThatStartedAfterTheBackup`, `ReportsEachStopOnceIfAllNodesRestartAfterTheCompletion`.
 
+A model tester suspected a second ID after an interrupted completion. The next attempt does report the backup's recordings again, but with the same ID: `ReportsEachStopWithOneIdIfTheCompletionIsInterrupted`.
+
 The checker now requires that event. Of 138 simulated restores, three fail that check without the fix, and none with it.
 
 **Cost.** One appended field in a stop request. A controller of 0.3.0 ignores it, and sends no event.

@@ -3,6 +3,7 @@
 
 #include "base/serialization.h"
 #include "call/state/call_state_test_support.h"
+#include "testing/known_issue.h"
 
 namespace ronde {
 namespace {
@@ -172,6 +173,25 @@ TEST_F(ApplyCommandTest, MeterSplitsUsageAtMidnightAndStaysSmallInALongCall) {
   std::map<int64_t, TimeDelta> expected_times = {{99, 1min}, {147, 24h - 1min}};
   for (int64_t day_number = 100; day_number < 147; ++day_number) expected_times[day_number] = 24h;
   EXPECT_EQ(times_by_day, expected_times);
+}
+
+TEST_F(ApplyCommandTest, KnownIssueMeterCountsALateLeaveFromBeforeMidnightWithItsOwnTime) {
+  const WallTime midnight(100 * 24h);
+  now = midnight - 1min;
+  Apply({ClaimCall{.is_metered = true}});
+  Apply({CreateJoin(1, "alice")});
+  Apply({CreateJoin(2, "bob")});
+  now = midnight + 1min;
+  Apply({LeaveCall{ParticipantId{2}, midnight + 30s}});
+  Apply({LeaveCall{ParticipantId{1}, midnight - 30s}});
+  Change(SettingsAction::kEnd);
+  ASSERT_FALSE(record.head.meter);
+  TimeDelta participant_time{};
+  for (const UsageMeter& meter : closed_meters) {
+    for (const auto& [day_number, amounts] : meter.days) participant_time += amounts.participant_time;
+  }
+  ASSERT_GE(participant_time, 30s + 90s);
+  ExpectKnownIssue("OPS-4b", participant_time == 30s + 90s);
 }
 
 CallCommand GenerateCommand(uint64_t step, WallTime now) {

@@ -16,6 +16,7 @@
 #include "recording/playback/playlist.h"
 #include "recording/playback/restorable_segment.h"
 #include "testing/command_output.h"
+#include "testing/known_issue.h"
 #include "testing/premixed_segment.h"
 
 namespace ronde {
@@ -236,6 +237,27 @@ TEST(PlaylistTest, LivePlaylistKeepsItsTargetDuration) {
       ASSERT_THAT(text, testing::Not(testing::ContainsRegex("#EXTINF:(0|4\\.[5-9]|5)")));
     }
   }
+}
+
+TEST(PlaylistTest, KnownIssueLivePlaylistKeepsItsTargetDurationWithAnOverdueKeyframe) {
+  SyntheticVideoStream video(Codec::kH264, kMainComposite.GetFormat(), 1);
+  SegmentAssembler assembler;
+  // The first two keyframes are 5 s apart, and the others 2 s.
+  for (int frame_index = 0; frame_index < 600; ++frame_index) {
+    const bool is_keyframe = frame_index == 0 || (frame_index >= 150 && frame_index % 60 == 30);
+    auto frame = std::make_shared<Frame>(video.GenerateFrame({.source = kCompositeSource}, is_keyframe));
+    frame->position.capture_time = kStartTime + frame_index * kFrameInterval;
+    std::ignore = assembler.AddFrame(frame);
+  }
+  RecordingTimeline timeline;
+  for (; assembler.GetOldestSegment(); assembler.RemoveOldestSegment()) {
+    const SegmentInfo& info = assembler.GetOldestSegment()->info;
+    timeline.segments.push_back(
+        {.index = info.index, .start_time = info.start_time, .end_time = info.end_time});
+  }
+  const std::string text = FormatPlaylist(CreatePlaylist(timeline, PlaylistKind::kLive));
+  ASSERT_THAT(text, testing::HasSubstr("#EXTINF:"));
+  ExpectKnownIssue("SPEC-9b", text.find("#EXT-X-TARGETDURATION:4\n") != std::string::npos);
 }
 
 // Each gap has the given reason, and each ledger its own clock offset.

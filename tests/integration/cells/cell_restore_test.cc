@@ -2,6 +2,7 @@
 
 #include <boost/json/serialize.hpp>
 
+#include "testing/known_issue.h"
 #include "tests/integration/cells/cell_test_support.h"
 
 namespace ronde::tools {
@@ -57,6 +58,37 @@ TEST_F(CellRestoreRequestTest, RecordingsOfALostCellStopAtTheTakeover) {
     ++stop_count;
   }
   EXPECT_EQ(stop_count, 2);
+}
+
+TEST_F(CellRestoreRequestTest, KnownIssueRecordingOfALostCellStopsAtTheTakeoverWithoutTheDirectory) {
+  world_.RunFor(15s);
+  CallId call_id;
+  for (int index = 0; index == 0 || ListHomes(call_id).at(0) != 0; ++index)
+    CreateCall(0, call_id = fmt::format("call-{}", index));
+  Join("alice", 0, call_id);
+  const boost::json::value summary =
+      RequestJson("POST", "/v1/recordings", fmt::format(R"({{"call_id": "{}"}})", call_id));
+  world_.RunFor(5s);
+  const auto backup = cluster_.GetMetadataService(0).TakeSnapshot();
+  cluster_.KillCell(0);
+  world_.RunFor(60s);
+  ASSERT_TRUE(std::ranges::any_of(events_, [](const boost::json::value& event) {
+    return event.at("type") == "recording.stopped" && event.at("reason") == "cell_lost";
+  }));
+  cluster_.SetDirectoryKilled(true);
+  cluster_.RestoreBackup(backup);
+  cluster_.RestartCell(0);
+  world_.RunFor(6s);
+  api_node_index_ = 0;
+  SendRequest({"POST", "/v1/cluster/restore", "Bearer " + cluster_.GetEndpoints().keys.api_key,
+               R"({"nodes": [0, 1, 2, 3, 4]})"});
+  cluster_.SetDirectoryKilled(false);
+  world_.RunFor(20s);
+  CompleteCatalog();
+  world_.RunFor(20s);
+  const boost::json::value recording =
+      RequestJson("GET", "/v1/recordings/" + std::string(summary.at("recording_id").as_string()));
+  ExpectKnownIssue("ZONE-2b", recording.at("stop_reason") == "cell_lost");
 }
 
 TEST_F(CellRestoreRequestTest, EndsARemoteSessionOfACallThatTheBackupLacks) {

@@ -131,6 +131,29 @@ TEST_F(ClusterRestoreTest, ReportsEachStopOnceIfAllNodesRestartAfterTheCompletio
   EXPECT_THAT(metadata_.ReadRange({"recording-rebuilds/1/stops/", true}), testing::IsEmpty());
 }
 
+TEST_F(ClusterRestoreTest, ReportsEachStopWithOneIdIfTheCompletionIsInterrupted) {
+  for (const char* call_id : {"earlier", "later"}) Join("alice", 0, call_id);
+  const std::string earlier_path = StartRecording("earlier");
+  backup_ = metadata_.TakeSnapshot();
+  const std::string later_path = StartRecording("later");
+  RestoreBackup(backup_);
+  world_.RunFor(5s);
+  client_host_.SendHttpRequest(
+      cluster_.GetEndpoints().http_addresses.at(0),
+      {"POST", "/v1/cluster/restore", "Bearer " + cluster_.GetEndpoints().keys.api_key, R"({"nodes": [0]})"},
+      30s, [](const Result<HttpResponse>&) {});
+  // The request stops the backup's recording, and writes the key of the other's event, before it completes.
+  const auto get_revision = [&] { return metadata_.ReadRange({"recordings/earlier", true}).at(0).revision; };
+  const Revision active_revision = get_revision();
+  ASSERT_TRUE(world_.RunUntil([&] { return get_revision() != active_revision; }, 10s));
+  RestartAllNodes(EventDisk::kKept);
+  ASSERT_EQ(RequestJson("GET", "/v1/cluster").at("is_recording_catalog_complete"), false);
+  CompleteCatalog();
+  world_.RunFor(20s);
+  EXPECT_THAT(ListStopEvents(), testing::UnorderedElementsAre(earlier_path + " catalog_restored",
+                                                              later_path + " catalog_restored"));
+}
+
 TEST_F(ClusterRestoreTest, KeepsLaterStopsStartsAndDeletions) {
   Join("alice", 0);
   Join("bob", 3, "other");
