@@ -28,7 +28,7 @@ The rule: fix what ends, refuses or silences a call. Where a rule and a NAT conf
 | 17.1.1.2, 17.1.2.2 | An INVITE's retransmission interval stops growing at 4 s. A provisional response does not slow another request. | Stays. A few more packets. |
 | 18.1.1 | A large request went only over UDP. | Fixed with TCP second, not first: FIELD-6. A large response stays on its request's transport. |
 | 18.2.2 | `maddr` in a received Via is ignored. A response is lost with its connection, until the request is repeated. | Stays. `maddr` would reflect responses to third parties. |
-| 22.2 | A challenge to a request in a dialog that the room has started is not answered, nor one to a relayed request. | Stays, and **can end a takeover**. Any caller could otherwise get a digest of the trunk's password. |
+| 22.2 | A challenge to a request in a dialog that the room has started is not answered, nor one to a relayed request. | Fixed for trunks: SIP-1. Any other caller could get a digest of the trunk's password. |
 | 22.3 | Only one realm has credentials. The node's own challenges are 401 with MD5, and count no nonce. | Stays. A nonce is bound to a Call-ID, an address and 60 s. |
 | 26.3.1 | A peer's certificate must name its IP address. | Stays, since no name is configured. The dial now names that cause. |
 
@@ -41,9 +41,9 @@ The rule: fix what ends, refuses or silences a call. Where a rule and a NAT conf
 | Direction, port 0, `c=0.0.0.0`, `a=rtcp`, `a=rtcp-mux`, `a=rtcp-fb`, payload types, `a=crypto`, the video's `b=`, the H.264 level, mode, `max-fs`, `max-mbps`, `max-br` | Were honoured |
 | Multicast, another IP version, other profiles, stereo G.711, packetization mode 2, other SRTP parameters | Were refused with their cause |
 | `a=ptime` and `a=maxptime` below 20, `maxaveragebitrate`, the audio's `b=`, `b=RS:0` with `b=RR:0`, `a=framerate`, `a=imageattr` | Fixed: OPEN-65 |
-| A frame rate below 15, and a `b=` below 64 kbps without Opus | Exceeded, with a `Warning` in an answer. Gateways add G.711 to a mobile phone's offer and keep its `b=`, and a refusal would silence those calls. |
+| A frame rate below 15, and a `b=` below 64 kbps without Opus | Refused with their cause: SIP-2. They were first exceeded with a `Warning`, because gateways add G.711 to a mobile phone's offer and keep its `b=`. |
 | `a=framerate` from 23 to 29 | 30 frames/s are sent. It is a recommendation. The first version took it for a limit, and baresip, which states its camera's 25, fell to a rung of 15 frames/s. |
-| A picture below 320 x 180 | Exceeded. There is no smaller rung. |
+| A picture below 160 x 90 | Refused with its cause: SIP-2 |
 | `a=framerate`, `max-fps` and `a=imageattr` for a forwarded camera or screen | Only the picture's area is checked. |
 | `a=ptime` above 20; Opus's `maxplaybackrate`, `stereo` and `usedtx`; `max-rcmd-nalu-size` | Ignored. They are preferences. |
 | Other values of `b=RS` and `b=RR`, `a=maxprate`, the direction of `a=extmap`, the lifetime of a key | Ignored |

@@ -10,7 +10,7 @@ import { SITE_IP } from "./test_site.js";
 export const PROXY_ADDRESS = `${SITE_IP}:5060`;
 
 /** Starts Kamailio with the manual's configuration, and returns its address. */
-export async function startProxy(site, nodeIds) {
+export async function startProxy(site, nodeIds, trunkIp = SITE_IP) {
   const { directory } = site.cluster;
   const manual = readFileSync(new URL("../../docs/operate/deployment.md", import.meta.url), "utf8");
   writeFileSync(
@@ -22,6 +22,7 @@ export async function startProxy(site, nodeIds) {
     manual
       .match(/```text\n(listen=udp.*?)```/s)[1]
       .replace("10.0.2.1:5060", PROXY_ADDRESS)
+      .replace("10.0.2.9", trunkIp)
       .replace("/etc/kamailio", directory),
   );
   return PROXY_ADDRESS;

@@ -12,3 +12,6 @@ An old copy does not show whether the owner has failed or has replaced this stan
 
 **Expected failure.** `RoomResumesWithoutEtcd` in `tests/integration/capacity/known_issues_test.cc`. The room gets its re-INVITE when etcd returns.
 The test does not cover a room that dials again.
+
+**A second design, not built.** A standby could wait until a quorum of monitors has seen the owner's lease expire, and send its re-INVITE without a claim. The room would order rival standbys by their CSeq, but only if each had its own range.
+Two obstacles remain. A node may announce only RTP ports that etcd has committed, and standby ports are committed with the claim. And when etcd returns, the controller finds a dialog with a revoked owner, and gives the room to a second node.

@@ -23,3 +23,5 @@ Both remainders were reproduced, and had one cause: the join time says nothing a
 A room with a PIN redials into the main call under a new identity. The poll therefore reports the rooms that a node's failure has disconnected, and such a caller continues the meeting, unless a newcomer has entered the main call first.
 
 **Tests.** `BreakoutMeetingTest.IsNotContinuedByALateJoinThatIsMovedOn` and `...ThatIsRecalled`, `BreakoutRedialTest`. The reload during a partition has only a unit test: the nodes of one cell route around a broken link, so my first test passed without the fix.
+
+**A newcomer before the redial.** The controller's verdict recognised the room, but the command also required a predecessor in the main call. For a room, the verdict now suffices. `BreakoutRedialTest.RoomWithAPinContinuesTheMeetingAfterANewcomer` failed without that.

@@ -14,3 +14,13 @@ Found by a model tester. A node was saturated for 3 s while etcd had no quorum. 
 
 **What remains.** Rooms are still hung up if etcd fails between that write and the claim (`KnownIssueRoomsStayIfEtcdFailsRightAfterTheWriteCheck`). From reading, the same holds if no standby has RTP ports, or
 if the call's home is another cell whose etcd is down. The node cannot simply resume sending: standbys hold a released record, whose packet counters a successor takes for final. The claim would have to precede the release.
+
+## The claim precedes the release
+
+**Fix.** A saturated owner only offers the room, and stays its owner in all respects. The standby that has committed a claim asks for the release, and gets the final record in the response. If the owner is revoked first, it takes over as after a crash.
+Without a claim nothing happens, whatever the cause. The write check is deleted.
+
+**Tests.** `RoomRelocationTest.RoomsKeepTheirMediaIfEtcdFailsAfterTheFirstClaim` replaces the expected failure, whose trigger was the write check. `RoomsStayIfNoStandbyHasPorts` and the two cases `...WhileTheirClaimsWait` are new.
+
+**Cost.** One appended field in `room.copy`, and the request `room.release`. A node of 0.3.0 ignores an offer. A claim that has waited for etcd moves its room even if the node has recovered.
+From reading: if the standby fails between its claim and its request, the next standby takes the room over as after a crash, while the owner still sends.

@@ -27,3 +27,17 @@ The standard way to make it do so is a session timer that the room refreshes. Th
 `SipLinkTest.DoesNotTakeRandomLossForALimit` and `SipLinkRateTest` took every request for a report of the rung, and now omit OPTIONS.
 
 **Cost.** One request per UDP room in 25 s, and one per drain. One appended field each in the record and in `room.relay`.
+
+## TCP and TLS: a refresh by the room
+
+**Fix.** If the direct OPTIONS request has no response after 2 s, the owner relays a second re-INVITE with `Session-Expires: 90;refresher=uas`, if the room's INVITE had `Supported: timer`. The room's refresh opens a connection to the owner after 45 s.
+If that owner is gone by then, the refresh fails, and the room ends its call. Either way no dead call remains. The former owner now also relays for a TCP or TLS room until its process ends, so a relocated room stays reachable.
+Asking in the first re-INVITE would save a transaction, but would give every TCP room a timer that can end its call during a crash.
+
+**Test.** `SipTakeoverTest.FirewalledRoomIsAskedToRefreshAndThenSurvivesASecondDrain` and `ReachableRoomGetsNoSessionTimer`. The simulator has only UDP.
+
+**Cost.** One appended field in the record. A room that cannot send to its new node at all, as when it rejects that node's certificate, now ends its call at the refresh.
+
+**Why a room without RFC 4028 has no fix.** Once the first node has exited, no packet of any node reaches the room's SIP port until the room sends one. So the first node would have to make it send a request, or hang it up.
+It cannot know whether another drain follows, and a hang-up would end calls that survive today. Of the other requests that cause one in return, SUBSCRIBE needs an event package, and REFER starts a transfer. A response cannot be redirected, since it uses the request's connection.
+baresip 1.0.0 is such a room. It needs a proxy.

@@ -49,8 +49,9 @@ void AddRecordedEntry(Transition& transition, const SessionRecord& session, bool
   const WallTime join_time =
       is_rejoin ? transition.verdict.first_attempt_time.value_or(transition.now) : transition.now;
   if (recording->exclusion) {
-    // A new participant who came first does not keep an earlier one from continuing the meeting.
-    if (is_rejoin && !absence) {
+    // A new participant who came first does not keep an earlier one from continuing the meeting. A room that
+    // was lost in a breakout has no predecessor in this call, so only the verdict recognises it.
+    if ((is_rejoin || session.dialog) && !absence) {
       std::ignore = Apply(transition, ContinueRecording());
     } else if ((is_rejoin && !recording->exclusion->is_rejoin) ||
                (is_redial && !recording->exclusion->is_redial)) {

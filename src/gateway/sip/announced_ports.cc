@@ -45,6 +45,16 @@ void AnnouncedPorts::QuarantinePort(uint16_t rtp_port) {
   ScheduleCommit();
 }
 
+void AnnouncedPorts::InheritPort(uint16_t rtp_port, WallTime end_time) {
+  if (IsQuarantined(rtp_port)) return;
+  ports_[rtp_port] = end_time;
+  if (is_loaded_) ScheduleCommit();
+}
+
+bool AnnouncedPorts::IsQuarantined(uint16_t rtp_port) const {
+  return Contains(rtp_port) && ports_.at(rtp_port).has_value();
+}
+
 void AnnouncedPorts::RemovePort(uint16_t rtp_port) {
   if (ports_.erase(rtp_port) > 0) ScheduleCommit();
 }

@@ -45,6 +45,9 @@ class AnnouncedPorts {
   void ExpediteCommit();
   // Starts the quarantine of a port that this node no longer listens on.
   void QuarantinePort(uint16_t rtp_port);
+  // Adds a port of an earlier incarnation that the metadata store may lack.
+  void InheritPort(uint16_t rtp_port, WallTime end_time);
+  bool IsQuarantined(uint16_t rtp_port) const;
   void RemovePort(uint16_t rtp_port);
 
  private:

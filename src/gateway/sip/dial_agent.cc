@@ -40,8 +40,8 @@ void DialAgent::HandleNotice(const DialNotice& notice) {
     context_.endpoint.SendCancellation(*cancellation);
     // A CANCEL has no effect after the answer. A caller may end an early dialog too (RFC 3261, section 15).
     if (std::optional<SipDialog>& dialog = cancellation->early_dialog)
-      SendCallerRequest(context_, CreateBye(*dialog, "the node that dialled has failed"), dialog->next_hop,
-                        [](const SipMessage&) {});
+      SendRequestWithDigest(context_, CreateBye(*dialog, "the node that dialled has failed"),
+                            dialog->next_hop, [](const SipMessage&) {});
     return;
   }
   if (entry != dials_.end() || dials_.size() >= kMaxDialCount || !context_.membership.HasLease() ||

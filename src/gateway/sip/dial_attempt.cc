@@ -107,9 +107,9 @@ void DialAttempt::Stop(DialState state, std::string_view reason, int sip_status)
   invite_ ? invite_->Cancel() : on_finished_(std::nullopt);
 }
 
-void SendCallerRequest(const RoomContext& context, SipMessage request, const SipPeer& next_hop,
-                       std::function<void(const SipMessage&)> on_response,
-                       std::function<void(SipMessage&)> edit_repetition) {
+void SendRequestWithDigest(const RoomContext& context, SipMessage request, const SipPeer& next_hop,
+                           std::function<void(const SipMessage&)> on_response,
+                           std::function<void(SipMessage&)> edit_repetition) {
   SendChallengedRequest(context.endpoint,
                         {std::move(request), next_hop, std::move(on_response), std::move(edit_repetition),
                          DigestClient(context.network.dial_policy)});

@@ -42,10 +42,10 @@ class DialAttempt {
   Timer ring_timer_;
 };
 
-// Sends a request in a dialog that this side has started, and answers its challenges. `edit_repetition` gets
-// each authorized request, which has the next sequence number.
-void SendCallerRequest(const RoomContext& context, SipMessage request, const SipPeer& next_hop,
-                       std::function<void(const SipMessage&)> on_response,
-                       std::function<void(SipMessage&)> edit_repetition = nullptr);
+// Sends a request in a dialog that this side or a trunk has started, and answers its challenges.
+// `edit_repetition` gets each authorized request, which has the next sequence number.
+void SendRequestWithDigest(const RoomContext& context, SipMessage request, const SipPeer& next_hop,
+                           std::function<void(const SipMessage&)> on_response,
+                           std::function<void(SipMessage&)> edit_repetition = nullptr);
 
 }  // namespace ronde

@@ -127,6 +127,7 @@ RoomConnection::RoomConnection(const RoomContext& context, RtpChannel::Options o
 }
 
 RoomConnection::~RoomConnection() {
+  UpdateAddresses(std::exchange(remote_, {}));
   link_->handle = nullptr;
   for (const uint16_t rtp_port : *unreleased_ports_) context_.port_pool.QuarantinePorts(rtp_port);
   loop_.PostTask([link = std::move(link_)] {
@@ -196,13 +197,44 @@ void RoomConnection::Negotiate(const SipDescription& local, const SipDescription
     path_rates_ = {};
     desired_rate_.reset();
   }
-  remote_ = remote;
+  const SipDescription previous = std::exchange(remote_, remote);
   loop_.PostTask(
       [link = link_.get(), local, remote, restart = std::move(restart), session_number = session_number_] {
         link->session_number = session_number;
         link->connection->Negotiate(local, remote, restart);
         link->SetAudioLimits(remote.streams[SipStreamKind::kAudio]);
       });
+  UpdateAddresses(previous);
+}
+
+void RoomConnection::UpdateAddresses(const SipDescription& previous) {
+  ConnectionsByAddress& connections = context_.connections_by_address;
+  std::set<SocketAddress> addresses;
+  for (const std::optional<SipStream>& stream : previous.streams) {
+    if (stream) connections[*addresses.insert(stream->rtp_address).first].erase(this);
+  }
+  for (const std::optional<SipStream>& stream : remote_.streams) {
+    if (stream) connections[*addresses.insert(stream->rtp_address).first].insert(this);
+  }
+  PostAddressSharing();
+  for (const SocketAddress& address : addresses) {
+    const std::set<RoomConnection*>& users = connections.at(address);
+    // Only a change between one and two users concerns the others.
+    if (users.size() > 2) continue;
+    for (RoomConnection* user : users) {
+      if (user != this) user->PostAddressSharing();
+    }
+    if (users.empty()) connections.erase(address);
+  }
+}
+
+void RoomConnection::PostAddressSharing() {
+  const bool is_shared = std::ranges::any_of(remote_.streams, [this](const std::optional<SipStream>& stream) {
+    return stream && context_.connections_by_address.at(stream->rtp_address).size() > 1;
+  });
+  loop_.PostTask([link = link_.get(), is_shared] {
+    link->VisitChannels([&](SipStreamKind, RtpChannel& channel) { channel.SetAddressShared(is_shared); });
+  });
 }
 
 void RoomConnection::ContinueSrtpStreams(const SrtpIndexes& indexes) {

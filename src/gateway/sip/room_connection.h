@@ -79,6 +79,10 @@ class RoomConnection final {
  private:
   struct Link;
 
+  // Replaces the addresses of `previous` by those of `remote_` in `RoomContext::connections_by_address`.
+  void UpdateAddresses(const SipDescription& previous);
+  void PostAddressSharing();
+
   const RoomContext& context_;
   RtpLoop& loop_;
   const Callbacks callbacks_;

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <map>
+#include <set>
+
 #include "call/edge/edge_service.h"
 #include "gateway/sip/room_network.h"
 #include "gateway/sip/shared_lease.h"
@@ -10,7 +13,12 @@ namespace ronde {
 class DialogStore;
 class EntryGate;
 class EntryScreens;
+class PortReleaser;
+class RoomConnection;
 class RtpPortPool;
+
+// By the RTP addresses in the SDP of their rooms.
+using ConnectionsByAddress = std::map<SocketAddress, std::set<RoomConnection*>>;
 
 // What the rooms of one incarnation share. Everything in it outlives them.
 struct RoomContext : EdgeContext {
@@ -26,6 +34,8 @@ struct RoomContext : EdgeContext {
   // Returns the loop for a new room's packets.
   std::function<RtpLoop&()> select_rtp_loop;
   BfcpTransport& bfcp_transport;
+  PortReleaser& port_releaser;
+  ConnectionsByAddress& connections_by_address;
 };
 
 }  // namespace ronde

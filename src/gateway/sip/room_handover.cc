@@ -11,11 +11,13 @@ constexpr TimeDelta kHandoverTimeout = 14s;
 }  // namespace
 
 RoomHandover::RoomHandover(const RoomContext& context, RoomRecord& record, RoomMedia& media,
-                           RequestSender send_request, std::function<void(bool)> on_finished)
+                           RequestSender send_request, RecordCallback on_released,
+                           std::function<void(bool)> on_finished)
     : context_(context),
       record_(record),
       media_(media),
       send_request_(std::move(send_request)),
+      on_released_(std::move(on_released)),
       on_finished_(std::move(on_finished)),
       release_timer_(context.scheduler, [this] { ReleaseRecord(); }),
       timeout_timer_(context.scheduler, [this] { Finish(false); }) {
@@ -26,6 +28,10 @@ RoomHandover::RoomHandover(const RoomContext& context, RoomRecord& record, RoomM
 
 void RoomHandover::ReleaseRecord() {
   media_.UpdateRecord();
+  if (on_released_) {
+    std::exchange(on_released_, nullptr)(record_);
+    return release_timer_.StartAfter(kReleaseInterval);
+  }
   std::vector<NodeIdentity> candidates = record_.standbys;
   for (const NodeRecord* node : RankStandbys(context_.membership, record_.GetId())) {
     if (std::ranges::count(candidates, node->identity) == 0) candidates.push_back(node->identity);

@@ -5,7 +5,7 @@
 
 namespace ronde {
 
-// Moves a room away from its draining owner.
+// Moves a room away from its draining or saturated owner.
 //
 //   1. The owner stops sending RTP, and releases the record to one standby after the other.
 //   2. A standby claims the room, as after a failure, so at most one does.
@@ -15,10 +15,12 @@ namespace ronde {
 class RoomHandover {
  public:
   using RequestSender = std::function<void(SipMessage, std::function<void(const SipMessage&)>)>;
+  using RecordCallback = std::function<void(const RoomRecord&)>;
 
+  // `on_released`, if set, gets the final record before any standby, for a node that has claimed the room.
   // `on_finished` runs once. Its argument is false if no standby has finished in time.
   RoomHandover(const RoomContext& context, RoomRecord& record, RoomMedia& media, RequestSender send_request,
-               std::function<void(bool)> on_finished);
+               RecordCallback on_released, std::function<void(bool)> on_finished);
 
   void RelayRequest(NodeId successor, SipMessage request, std::function<void(const SipMessage&)> on_response);
   // Call after each key. The successor may have claimed an earlier record.
@@ -34,6 +36,7 @@ class RoomHandover {
   RoomRecord& record_;
   RoomMedia& media_;
   const RequestSender send_request_;
+  RecordCallback on_released_;
   std::function<void(bool)> on_finished_;
   size_t release_count_ = 0;
   std::optional<NodeId> successor_;

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "rtc/sip/address_scope.h"
+
 namespace ronde {
 namespace {
 
@@ -56,6 +58,13 @@ Status EnforceEncryption(const SipDescription& local, SipDescription& remote, Sd
     stream.reset();
   }
   return kOk;
+}
+
+// A room that is configured with the public address of its NAT shows no sign of that NAT.
+bool MayBeBehindNat(const SipStream& stream, const SipDialog& dialog, const RoomNetwork& network) {
+  const auto has_address = [&](const IpNetwork& trunk) { return trunk.Contains(stream.rtp_address); };
+  return dialog.IsBehindNat(stream.rtp_address) ||
+         (IsPublicAddress(stream.rtp_address) && std::ranges::none_of(network.trunks, has_address));
 }
 
 }  // namespace
@@ -121,7 +130,7 @@ void RoomMedia::AddPeerAddresses(std::vector<SocketAddress> addresses) {
 Status RoomMedia::Negotiate(SipDescription remote, SdpRole role) {
   for (const SipStreamKind kind : kSipStreamKinds) {
     std::optional<SipStream>& stream = remote.streams[kind];
-    if (stream && record_.dialog.IsBehindNat(stream->rtp_address)) stream->is_behind_nat = true;
+    if (stream && MayBeBehindNat(*stream, record_.dialog, context_.network)) stream->is_behind_nat = true;
     if (role == SdpRole::kOffer || !stream) continue;
     // An answer adds neither a stream nor encryption.
     if (!local_.streams[kind]) {

@@ -57,7 +57,9 @@ struct RoomRecord {
   // Of a dialled room's 200, which is acknowledged only after the join is committed, or together with a BYE.
   // A room without an ACK hangs up by itself (RFC 3261, section 13.3.1.4).
   std::optional<SipMessage> unsent_ack;
-  bool is_camera_off = false;  // Because it was forbidden.
+  bool is_camera_off = false;           // Because it was forbidden.
+  bool is_started_by_trunk = false;     // See `DialPolicy::IsSentByTrunk`.
+  bool supports_session_timer = false;  // According to the room's first INVITE.
   Bytes unknown_fields;
   // Not serialized. When this node sent its claim, by which time the previous owner had stopped sending.
   std::optional<Timestamp> claim_time;
@@ -67,7 +69,11 @@ struct RoomRecord {
   std::optional<Forwarding> forwarding;
   // Not serialized. Those of the claimed session, which a move passes on.
   JoinCredentials credentials;
+  // Not serialized. The failed owner whose ports `local_sdp` has named at the claim.
+  std::optional<NodeIdentity> failed_owner;
 
+  // Any other caller could obtain a digest of the trunk's password.
+  bool AnswersChallenges() const { return dialog.is_caller || is_started_by_trunk; }
   ParticipantId GetId() const { return admission.participant.id; }
   size_t CountPortPairs() const {
     return floor.conference_id != 0 ? kSipStreamKinds.size() : kMainStreamKinds.size();
@@ -100,7 +106,8 @@ struct RoomRecord {
   RONDE_SERIALIZE(admission, dialog, term, version, standbys, remote_sdp, local_sdp, origin, peer_addresses,
                   session_timer, reported_video_status, srtp_indexes, composite_time, camera_clock,
                   sent_streams, reported_video_height, relay_node_id, reported_recording_fault, is_self_muted,
-                  floor, composite_variant, unsent_ack, is_camera_off)
+                  floor, composite_variant, unsent_ack, is_camera_off, is_started_by_trunk,
+                  supports_session_timer)
 };
 
 // From a room's owner to a standby.
@@ -110,7 +117,22 @@ struct RoomCopyMessage {
   RoomRecord record;
   // The owner is draining and has stopped sending, so the recipient claims the room at once.
   bool is_released = false;
-  RONDE_SERIALIZE(record, is_released)
+  // The owner is saturated. The recipient claims the room at once, and then sends a `ReleaseRoomRequest`.
+  bool is_offered = false;
+  RONDE_SERIALIZE(record, is_released, is_offered)
+};
+
+// From the node that has claimed an offered room. The owner stops sending, and returns its final record.
+// Fails with kNotFound if the owner no longer has that session.
+struct ReleaseRoomRequest {
+  static constexpr MessageType kType{"room.release", PriorityChannel::kControl};
+  using Response = RoomRecord;
+
+  std::string sip_call_id;
+  std::string remote_tag;
+  CallId call_id;
+  uint64_t session_number = 0;
+  RONDE_SERIALIZE(sip_call_id, remote_tag, call_id, session_number)
 };
 
 // A standby's answer confirms that it has the copy.
@@ -152,7 +174,8 @@ struct RelaySipRequest {
   std::optional<SipPeer> next_hop;
   // If present, the room is to respond to this address, and the recipient returns no response.
   std::optional<SocketAddress> response_address;
-  RONDE_SERIALIZE(request, next_hop, response_address)
+  bool answers_challenges = false;  // See `RoomRecord::AnswersChallenges`.
+  RONDE_SERIALIZE(request, next_hop, response_address, answers_challenges)
 };
 
 struct RoomEnded {

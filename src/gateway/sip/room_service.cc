@@ -7,7 +7,6 @@
 #include "call/edge/refused_join.h"
 #include "call/protocol/pin_identity.h"
 #include "cluster/membership/cluster_clock.h"
-#include "cluster/membership/write_check.h"
 #include "gateway/sip/room_responses.h"
 #include "rtc/sdp/sdp_document.h"
 #include "rtc/sip/sip_credentials.h"
@@ -27,7 +26,7 @@ uint64_t CreatePortSeed(const RoomContext& context, const KeyRing& key) {
 }  // namespace
 
 RoomService::RoomService(EdgeService& edge, MetadataStore& metadata_store, const RoomNetwork& network,
-                         KeyRing token_key, ShortPinStore& pin_store, WorkerPool& worker_pool,
+                         KeyRing token_key, ShortPinStore& pin_store, WorkerPool& worker_pool, Disk& disk,
                          RoomHandoff& handoff)
     : token_key_(std::move(token_key)),
       context_{edge.GetContext(),
@@ -41,8 +40,9 @@ RoomService::RoomService(EdgeService& edge, MetadataStore& metadata_store, const
                entry_screens_,
                port_pool_,
                std::bind_front(&RoomService::SelectRtpLoop, this),
-               bfcp_transport_},
-      metadata_store_(metadata_store),
+               bfcp_transport_,
+               port_releaser_,
+               connections_by_address_},
       main_rtp_loop_(context_.scheduler, context_.counters, network),
       request_limiter_(&network.trunks),
       lease_(context_.scheduler, context_.membership),
@@ -54,7 +54,7 @@ RoomService::RoomService(EdgeService& edge, MetadataStore& metadata_store, const
                   dial_agent_.GetUnmatchedAnswers().HandleAnswer(response, peer);
                 }),
       dialog_store_(context_, token_key_),
-      port_pool_(context_.scheduler, network, metadata_store, context_.membership.GetSelf().identity,
+      port_pool_(context_.scheduler, network, metadata_store, disk, context_.membership.GetSelf().identity,
                  handoff.rtp_ports, CreatePortSeed(context_, token_key_)),
       standby_(
           context_, handoff,
@@ -65,6 +65,13 @@ RoomService::RoomService(EdgeService& edge, MetadataStore& metadata_store, const
       relay_handler_(context_.messenger.RegisterRequestHandler<RelaySipRequest>(
           [this](const MessageSender& sender, RelaySipRequest relay, const auto& responder) {
             RelayRequest(sender.id, std::move(relay), responder);
+          })),
+      release_handler_(context_.messenger.RegisterRequestHandler<ReleaseRoomRequest>(
+          [this](const MessageSender&, const ReleaseRoomRequest& request, const auto& responder) {
+            const auto session = sessions_.find({request.sip_call_id, request.remote_tag});
+            if (session == sessions_.end())
+              return responder(Error{ErrorCode::kNotFound, "this node does not have the room"});
+            session->second.HandleReleaseRequest(request, responder);
           })),
       keypad_handler_(context_.messenger.RegisterHandler<RoomKeypadMessage>(
           [this](const MessageSender&, const RoomKeypadMessage& message) {
@@ -92,20 +99,11 @@ size_t RoomService::MoveRooms() {
       {sessions_.size(), dial_agent_.GetDialCount(), endpoint_.MayRetransmit() ? 1U : 0U});
 }
 
-// A handover stops a room's media, and ends its call unless a standby commits a claim. The flags of the
-// membership show an outage too late, so a write checks that etcd can commit now.
 void RoomService::RelocateRooms(size_t count) {
-  if (sessions_.empty()) return;
-  metadata_store_.ExecuteTransaction(
-      {.writes = {{std::string(kWriteCheckKey), ""}}, .priority = MetadataPriority::kUrgent},
-      guard_.Bind([this, count](const Result<MetadataResponse>& response) {
-        if (!response) return;
-        size_t moving_count = 0;
-        for (auto& [key, session] : sessions_) {
-          if (moving_count < count && (session.FindHandover() != nullptr || session.Relocate()))
-            ++moving_count;
-        }
-      }));
+  size_t moving_count = 0;
+  for (auto& [key, session] : sessions_) {
+    if (moving_count < count && session.Relocate()) ++moving_count;
+  }
 }
 
 void RoomService::HangUpRooms() {
@@ -125,6 +123,8 @@ void RoomService::RelayRequest(NodeId sender, RelaySipRequest relay,
     return handover->RelayRequest(sender, std::move(relay.request), std::move(responder));
   if (!relay.next_hop)
     return responder(Error{ErrorCode::kNotFound, "this node is not handing the room over"});
+  if (relay.answers_challenges)
+    return SendRequestWithDigest(context_, std::move(relay.request), *relay.next_hop, std::move(responder));
   endpoint_.SendRequest(std::move(relay.request), *relay.next_hop, std::move(responder));
 }
 
@@ -221,7 +221,9 @@ std::optional<SipMessage> RoomService::AdmitInvite(const SipMessage& invite, con
                     .remote_sdp = invite.body,
                     .origin = {static_cast<uint32_t>(scheduler.GenerateRandom() >> 33), 0,
                                context_.network.listeners.address},
-                    .peer_addresses = invite.via_addresses};
+                    .peer_addresses = invite.via_addresses,
+                    .is_started_by_trunk = context_.network.dial_policy.IsSentByTrunk(invite, peer.address),
+                    .supports_session_timer = invite.supports_session_timer};
   record.admission.cutoff_time = context_.membership.GetCutoffTime();
   // A PIN proves no identity, so its holder must not replace another participant.
   if (claims->identity.empty()) {

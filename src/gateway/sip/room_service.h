@@ -6,6 +6,7 @@
 #include "gateway/sip/dialog_store.h"
 #include "gateway/sip/entry_gate.h"
 #include "gateway/sip/inline_rtp_loop.h"
+#include "gateway/sip/port_releaser.h"
 #include "gateway/sip/room_session.h"
 #include "gateway/sip/room_standby.h"
 #include "gateway/sip/rtp_port_pool.h"
@@ -18,11 +19,11 @@ class RoomService {
  public:
   // The references must outlive this object.
   RoomService(EdgeService& edge, MetadataStore& metadata_store, const RoomNetwork& network, KeyRing token_key,
-              ShortPinStore& pin_store, WorkerPool& worker_pool, RoomHandoff& handoff);
+              ShortPinStore& pin_store, WorkerPool& worker_pool, Disk& disk, RoomHandoff& handoff);
 
   // For a drain. Starts a batch of handovers, and returns the number of rooms that are still here.
   size_t MoveRooms();
-  // For a saturated node: starts the handover of up to `count` rooms, if etcd accepts a write.
+  // For a saturated node: offers up to `count` rooms to their standbys.
   void RelocateRooms(size_t count);
   // Call just before the node leaves, so that no room waits for a takeover that cannot reach it.
   void HangUpRooms();
@@ -54,7 +55,6 @@ class RoomService {
 
   const KeyRing token_key_;
   const RoomContext context_;
-  MetadataStore& metadata_store_;
   InlineRtpLoop main_rtp_loop_;
   size_t next_rtp_loop_index_ = 0;
   bool is_draining_ = false;
@@ -66,11 +66,14 @@ class RoomService {
   BfcpTransport bfcp_transport_{context_.network.bfcp_listeners, context_.counters};
   DialogStore dialog_store_;
   RtpPortPool port_pool_;
+  PortReleaser port_releaser_{context_};
+  ConnectionsByAddress connections_by_address_;
   std::map<SessionKey, RoomSession> sessions_;
   // The local tags' hashes of the last dialogs that were handed over, the newest last.
   std::deque<uint64_t> moved_tag_hashes_;
   RoomStandby standby_;
   Registration relay_handler_;
+  Registration release_handler_;
   Registration keypad_handler_;
   DialAgent dial_agent_;
   Timer dial_drain_timer_;

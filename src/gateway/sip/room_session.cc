@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "call/protocol/control_plane_error.h"
+#include "gateway/sip/port_releaser.h"
 #include "gateway/sip/room_responses.h"
 #include "rtc/sdp/sdp_document.h"
 #include "rtc/sip/room_headers.h"
@@ -40,6 +41,8 @@ constexpr BackoffPolicy kStatusBackoff{.initial_delay = 1s, .max_delay = 30s};
 constexpr TimeDelta kRefusedTakeoverTimeout = 10s;
 // Covers three retransmissions of the request.
 constexpr TimeDelta kRelayTimeout = 4s;
+// Covers two retransmissions of the direct request, and ends while the drained node still relays.
+constexpr TimeDelta kDirectPathTimeout = 2s;
 // Outlasts a transaction that the room has open with the failed node, during which it answers 491.
 constexpr TimeDelta kTakeoverTimeout = kSipTransactionTimeout + 8s;
 
@@ -165,9 +168,11 @@ void RoomSession::InitializeMedia() {
 void RoomSession::TakeOver(std::optional<NodeIdentity> relay_node, RtpPortPool::Reservation ports) {
   state_ = State::kTakingOver;
   relay_node_ = relay_node;
-  // A room's TCP or TLS connection ends with the process that accepted it.
-  if (relay_node && !record_.relay_node_id && record_.dialog.next_hop.protocol == SipProtocol::kUdp)
+  // A proxy accepts a connection from any node.
+  if (relay_node && !record_.relay_node_id &&
+      (record_.dialog.next_hop.protocol == SipProtocol::kUdp || record_.dialog.routes.empty()))
     record_.relay_node_id = relay_node->id;
+  if (record_.failed_owner) failed_owner_sdp_ = record_.local_sdp;
   context_.counters.Increment("sip_takeovers");
   spdlog::info("taking over room call_id={} participant_id={} term={}", record_.admission.call_id,
                ToInteger(record_.GetId()), record_.term);
@@ -295,6 +300,8 @@ void RoomSession::Establish() {
   if (state_ == State::kTakingOver)
     spdlog::info("room moved call_id={} participant_id={}", record_.admission.call_id,
                  ToInteger(record_.GetId()));
+  if (const std::optional<NodeIdentity> owner = std::exchange(record_.failed_owner, std::nullopt))
+    context_.port_releaser.ReleasePorts(*owner, std::exchange(failed_owner_sdp_, {}));
   state_ = State::kEstablished;
   relay_node_.reset();
   ProbeDirectPath();
@@ -447,10 +454,19 @@ void RoomSession::SendRequest(SipMessage request, std::function<void(const SipMe
   // The session ends before it can learn that the relay has failed.
   if (request.method == "BYE" && !relay_node_) SendDirectRequest(request, [](const SipMessage&) {});
   context_.messenger.Call(
-      *relay_node_id, RelaySipRequest{request, record_.dialog.next_hop}, kRelayTimeout,
+      *relay_node_id,
+      RelaySipRequest{request, record_.dialog.next_hop, std::nullopt, record_.AnswersChallenges()},
+      kRelayTimeout,
       guard_.Bind([this, request, on_response = std::move(on_response)](const Result<SipMessage>& response) {
-        if (response) return on_response(*response);
+        if (response) {
+          // The relay takes a sequence number for each challenge that it answers.
+          record_.dialog.local_sequence_number =
+              std::max(record_.dialog.local_sequence_number, response->sequence_number);
+          return on_response(*response);
+        }
         relay_node_.reset();
+        // A room's TCP or TLS connection ends with the process that accepted it.
+        if (record_.dialog.next_hop.protocol != SipProtocol::kUdp) record_.relay_node_id.reset();
         // The relay may still send an INVITE, so the next attempt is a new transaction.
         request.method == "INVITE" ? on_response(SipMessage{.status = 500})
                                    : SendDirectRequest(request, on_response);
@@ -475,12 +491,20 @@ void RoomSession::ProbeDirectPath() {
   const RelaySipRequest relay{record_.dialog.CreateRequest("OPTIONS"), record_.dialog.next_hop,
                               context_.network.listeners.address};
   SendDirectRequest(record_.dialog.CreateRequest("OPTIONS"), [](const SipMessage&) {});
+  context_.scheduler.ScheduleTask(context_.scheduler.GetNow() + kDirectPathTimeout, guard_.Bind([this] {
+    if (NeedsRefreshByRoom()) SendReinvite();
+  }));
+  if (record_.dialog.next_hop.protocol != SipProtocol::kUdp) return;
   // A firewall admits the retransmissions of that request once the room has sent this node a response.
   context_.scheduler.ScheduleTask(
       context_.scheduler.GetNow() + kSipRetransmissionInterval / 2, guard_.Bind([this, relay] {
         if (const std::optional<NodeId> node_id = SelectRelayNode())
           context_.messenger.Call(*node_id, relay, kRelayTimeout, [](const Result<SipMessage>&) {});
       }));
+}
+
+bool RoomSession::NeedsRefreshByRoom() const {
+  return state_ == State::kEstablished && record_.relay_node_id && record_.supports_session_timer;
 }
 
 void RoomSession::SendReinvite() {
@@ -498,6 +522,7 @@ void RoomSession::SendReinvite() {
   if (const SessionTimer& timer = record_.session_timer; timer.interval != TimeDelta())
     invite.session_expires = {static_cast<uint32_t>(timer.interval / 1s),
                               timer.is_local_refresher ? "uac" : "uas"};
+  if (NeedsRefreshByRoom()) invite.session_expires = {kMinSessionSeconds, "uas"};
   if (min_session_seconds_ != 0) invite.SetMinSessionInterval(min_session_seconds_);
   const uint64_t sdp_version = record_.origin.version;
   invite.SetBody(kSdpContentType, media_.CreateOffer());
@@ -727,43 +752,6 @@ bool RoomSession::IsSilent(Timestamp now) {
   return now - media_.GetConnection().GetLastReceiveTime() >= kSilenceTimeout;
 }
 
-bool RoomSession::StartHandover() {
-  if (state_ != State::kEstablished || pending_ack_ || is_reinvite_pending_ || eviction_ || move_follower_ ||
-      is_superseded_ || (dial_ && !HasJoined()) || !context_.membership.HasLease())
-    return false;
-  ReplicateRecord();
-  if (record_.standbys.empty()) return false;
-  state_ = State::kHandingOver;
-  handover_.emplace(context_, record_, media_, std::bind_front(&RoomSession::SendRequest, this),
-                    std::bind_front(&RoomSession::FinishHandover, this));
-  return true;
-}
-
-bool RoomSession::Relocate() {
-  const WallTime now = context_.scheduler.GetWallTime();
-  if (!record_.admission.MayRelocate(now)) return false;
-  const std::optional<WallTime> previous_time = record_.admission.relocation_time;
-  record_.admission.RecordRelocation(now);
-  if (StartHandover()) return true;
-  record_.admission.relocation_time = previous_time;
-  return false;
-}
-
-void RoomSession::FinishHandover(bool is_successful) {
-  if (state_ != State::kHandingOver) return;
-  // A successor uses the same relay node, and may have reached the room without this node.
-  const bool may_have_moved = handover_->HasSuccessor() && SelectRelayNode();
-  has_moved_ = is_successful || may_have_moved;
-  if (!has_moved_) {
-    SendBye("no other node took the call over: dial again");
-    replicator_.DeleteRecord(/*has_left=*/false);
-  }
-  spdlog::info("room released call_id={} participant_id={} has_successor={}", record_.admission.call_id,
-               ToInteger(record_.GetId()), is_successful);
-  state_ = State::kEnded;
-  end_timer_.StartAfter({});
-}
-
 void RoomSession::HangUp(std::string_view cause) { HangUp(cause, Departure::kLeft); }
 
 void RoomSession::HangUp(std::string_view cause, Departure departure) {
@@ -784,12 +772,15 @@ void RoomSession::SendBye(std::string_view cause) {
     return SendRequest(std::move(bye), [](const SipMessage&) {});
   // A room that has not got the 200 yet refuses a BYE, and then starts its call (RFC 3261, section 15).
   context_.endpoint.CallAfterAck(bye.call_id, bye.to.tag, pending_ack_->sequence_number,
-                                 [&endpoint = context_.endpoint, bye, next_hop = record_.dialog.next_hop,
+                                 [&context = context_, bye, next_hop = record_.dialog.next_hop,
+                                  answers_challenges = record_.AnswersChallenges(),
                                   release_ports = media_.GetConnection().CreatePortReleaser()] {
-                                   endpoint.SendRequest(bye, next_hop,
-                                                        [release_ports](const SipMessage& response) {
-                                                          if (response.IsSuccess()) release_ports();
-                                                        });
+                                   const auto on_response = [release_ports](const SipMessage& response) {
+                                     if (response.IsSuccess()) release_ports();
+                                   };
+                                   if (answers_challenges)
+                                     return SendRequestWithDigest(context, bye, next_hop, on_response);
+                                   context.endpoint.SendRequest(bye, next_hop, on_response);
                                  });
 }
 

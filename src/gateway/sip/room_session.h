@@ -35,9 +35,12 @@ class RoomSession {
   const std::string& GetLocalTag() const { return record_.dialog.local.tag; }
 
   // Returns false unless the call is established, with no offer pending and a standby to move to.
-  bool StartHandover();
-  // The same for a saturated node, unless the room has been relocated too often.
+  bool StartHandover(RoomHandover::RecordCallback on_released = nullptr);
+  // For a saturated node: offers the room to a standby, unless it has been relocated too often. The call
+  // continues here until that standby has claimed it. Returns true if the room is offered or moving.
   bool Relocate();
+  void HandleReleaseRequest(const ReleaseRoomRequest& request,
+                            const std::function<void(Result<RoomRecord>)>& responder);
   // Null unless a handover is in progress.
   RoomHandover* FindHandover() { return state_ == State::kHandingOver ? &*handover_ : nullptr; }
   // Whether the dialog may continue on a successor after this session has ended.
@@ -102,13 +105,15 @@ class RoomSession {
   void HandleAck(const SipMessage& ack);
 
   void SendRequest(SipMessage request, std::function<void(const SipMessage&)> on_response);
-  // Answers challenges, if this side has dialled.
+  // Answers challenges, if this side or a trunk has started the dialog.
   void SendAuthorizedRequest(SipMessage request, std::function<void(const SipMessage&)> on_response);
   void SendDirectRequest(SipMessage request, std::function<void(const SipMessage&)> on_response);
   // Returns nothing if requests take the direct path.
   std::optional<NodeId> SelectRelayNode() const;
   // An answer shows that the room needs no relay.
   void ProbeDirectPath();
+  // Only a request of the room can open the direct path, and only a session timer makes a room send one.
+  bool NeedsRefreshByRoom() const;
   void SendReinvite();
   // Replaces a takeover's unanswered direct re-INVITE once the node that the firewall admits has returned.
   void RelayPendingReinvite();
@@ -136,6 +141,7 @@ class RoomSession {
   void CheckPresence(Timestamp now);
   void CheckTimeouts(Timestamp now);
   bool IsSilent(Timestamp now);
+  bool CanStartHandover() const;
   void FinishHandover(bool is_successful);
   void HangUp(std::string_view cause, Departure departure);
   void SendBye(std::string_view cause);
@@ -154,6 +160,7 @@ class RoomSession {
   std::optional<NodeIdentity> relay_node_;                      // Only in kTakingOver.
   std::optional<RtpPortPool::Reservation> port_reservation_;    // Until `InitializeMedia`.
   JoinCredentials credentials_;
+  std::string failed_owner_sdp_;  // Only in kTakingOver. See `RoomRecord::failed_owner`.
   std::optional<PendingAck> pending_ack_;
   bool is_reinvite_pending_ = false;
   bool is_reinvite_relayed_ = false;
@@ -163,6 +170,8 @@ class RoomSession {
   std::optional<Timestamp> status_repeat_time_;  // Present after an INFO with a status has failed.
   bool is_superseded_ = false;
   bool has_moved_ = false;
+  std::optional<Timestamp> offer_time_;  // Of the last offer to a standby.
+  size_t offer_count_ = 0;
   Timestamp refresh_time_;              // Of the last INVITE or UPDATE with a final outcome.
   Timestamp session_timer_start_time_;  // Of the last one that has succeeded.
   std::optional<Timestamp> refresh_retry_time_;

@@ -77,11 +77,11 @@ void RoomSession::SendAnswerAck() {
 void RoomSession::SendAuthorizedRequest(SipMessage request,
                                         std::function<void(const SipMessage&)> on_response) {
   const SipPeer& next_hop = record_.dialog.next_hop;
-  if (record_.dialog.is_caller) {
-    return SendCallerRequest(context_, std::move(request), next_hop, std::move(on_response),
-                             guard_.Bind([this](SipMessage& repetition) {
-                               repetition.sequence_number = ++record_.dialog.local_sequence_number;
-                             }));
+  if (record_.AnswersChallenges()) {
+    return SendRequestWithDigest(context_, std::move(request), next_hop, std::move(on_response),
+                                 guard_.Bind([this](SipMessage& repetition) {
+                                   repetition.sequence_number = ++record_.dialog.local_sequence_number;
+                                 }));
   }
   context_.endpoint.SendRequest(std::move(request), next_hop, std::move(on_response));
 }

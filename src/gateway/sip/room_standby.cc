@@ -42,7 +42,8 @@ RoomStandby::RoomStandby(const RoomContext& context, RoomHandoff& handoff, TakeO
   registrations_.push_back(messenger.RegisterHandler<RoomCopyMessage>(
       [this](const MessageSender& sender, RoomCopyMessage message) {
         if (!context_.membership.IsRevoked(sender))
-          StoreCopy({std::move(message.record), sender, context_.scheduler.GetNow()}, message.is_released);
+          StoreCopy({std::move(message.record), sender, context_.scheduler.GetNow()}, message.is_released,
+                    message.is_offered);
       }));
   registrations_.push_back(messenger.RegisterRequestHandler<RoomCopyRequest>(
       [this](const MessageSender& sender, RoomCopyRequest request, const auto& responder) {
@@ -81,7 +82,7 @@ RoomStandby::Room* RoomStandby::UpdateRoom(const CallId& call_id, ParticipantId 
   return room.term == term ? &room : nullptr;
 }
 
-void RoomStandby::StoreCopy(RoomCopy copy, bool is_released) {
+void RoomStandby::StoreCopy(RoomCopy copy, bool is_released, bool is_offered) {
   Room* room = UpdateRoom(copy.record.admission.call_id, copy.record.GetId(), copy.owner, copy.record.term);
   // A released record is final.
   if (room == nullptr || (room->is_released && !is_released)) return;
@@ -90,7 +91,8 @@ void RoomStandby::StoreCopy(RoomCopy copy, bool is_released) {
   // Keeps the call's home known, so that a takeover needs no directory.
   if (RemoteNodes* nodes = context_.membership.GetRemoteNodes()) nodes->FindRemoteController(room->call_id);
   room->is_released = is_released;
-  if (is_released) claim_timer_.StartNoLaterThan(context_.scheduler.GetNow());
+  if (!room->claim) room->is_offered = is_offered;
+  if (is_released || is_offered) claim_timer_.StartNoLaterThan(context_.scheduler.GetNow());
   preparation_timer_.StartNoLaterThan(context_.scheduler.GetNow() + kPreparationInterval);
 }
 
@@ -125,7 +127,7 @@ void RoomStandby::HandleOrphan(const OrphanedDialogMessage& message) {
 }
 
 bool RoomStandby::IsClaimDue(Room& room) {
-  if (room.is_released) return true;
+  if (room.is_released || room.is_offered) return true;
   if (!room.copy || !context_.membership.IsRevoked(room.owner)) return false;
   const Timestamp now = context_.scheduler.GetNow();
   if (!room.orphan_time) room.orphan_time = now;
@@ -156,34 +158,68 @@ bool RoomStandby::StartClaim(ParticipantId participant_id, Room& room, bool need
   return true;
 }
 
-void RoomStandby::SendClaim(ParticipantId participant_id, Room& room) {
-  Claim& claim = *room.claim;
-  claim.controller = FindCallController(context_.membership, room.call_id);
-  // Returns null unless this is still the room's latest attempt.
-  const auto find_room = [this, participant_id, attempt = std::pair(claim.id, ++claim.attempt_count)] {
+std::function<RoomStandby::Room*()> RoomStandby::CreateAttemptLookup(ParticipantId participant_id,
+                                                                     const Claim& claim) {
+  return [this, participant_id, attempt = std::pair(claim.id, claim.attempt_count)] {
     const auto entry = rooms_.find(participant_id);
     const bool is_latest = entry != rooms_.end() && entry->second.claim &&
                            attempt == std::pair(entry->second.claim->id, entry->second.claim->attempt_count);
     return is_latest ? &entry->second : nullptr;
   };
-  const auto retry_claim = [this, participant_id, find_room] {
-    if (Room* claimed = find_room()) SendClaim(participant_id, *claimed);
-  };
+}
+
+void RoomStandby::RetryClaim(ParticipantId participant_id, Claim& claim) {
+  Scheduler& scheduler = context_.scheduler;
+  scheduler.ScheduleTask(
+      scheduler.GetNow() + claim.backoff.TakeDelay(scheduler),
+      guard_.Bind([this, participant_id, find_room = CreateAttemptLookup(participant_id, claim)] {
+        if (Room* claimed = find_room()) SendClaim(participant_id, *claimed);
+      }));
+}
+
+void RoomStandby::SendClaim(ParticipantId participant_id, Room& room) {
+  Claim& claim = *room.claim;
+  claim.controller = FindCallController(context_.membership, room.call_id);
+  ++claim.attempt_count;
   context_.messenger.Call(
       claim.controller.id,
       ClaimDialogRequest{room.call_id,
                          {participant_id, room.term, context_.membership.GetSelf().identity, claim.id},
                          room.copy ? std::optional(room.copy->record.admission.participant) : std::nullopt},
       kControlChannelLifetime,
-      guard_.Bind([this, participant_id, find_room, retry_claim](const Result<ClaimOutcome>& outcome) {
+      guard_.Bind([this, participant_id, find_room = CreateAttemptLookup(participant_id, claim)](
+                      const Result<ClaimOutcome>& outcome) {
         Room* claimed = find_room();
         if (claimed == nullptr) return;
         if (outcome) return HandleOutcome(participant_id, *claimed, *outcome);
         HandleWrongHome(context_.membership, claimed->call_id, outcome.GetError());
-        Scheduler& scheduler = context_.scheduler;
-        scheduler.ScheduleTask(scheduler.GetNow() + claimed->claim->backoff.TakeDelay(scheduler),
-                               guard_.Bind(retry_claim));
+        RetryClaim(participant_id, *claimed->claim);
       }));
+}
+
+void RoomStandby::RequestRelease(ParticipantId participant_id, Room& room, const ClaimOutcome& outcome) {
+  const SipDialog& dialog = room.copy->record.dialog;
+  context_.messenger.Call(
+      room.owner.id,
+      ReleaseRoomRequest{dialog.call_id, dialog.remote.tag, room.call_id, outcome.session_number},
+      kControlChannelLifetime,
+      guard_.Bind(
+          [this, participant_id, outcome,
+           find_room = CreateAttemptLookup(participant_id, *room.claim)](const Result<RoomRecord>& record) {
+            Room* claimed = find_room();
+            if (claimed == nullptr) return;
+            if (record) {
+              claimed->copy = {*record, claimed->owner, context_.scheduler.GetNow()};
+              claimed->is_released = true;
+              return HandleOutcome(participant_id, *claimed, outcome);
+            }
+            // The answer may be that of the owner's next incarnation.
+            if (record.GetError().code != ErrorCode::kNotFound || claimed->is_released ||
+                context_.membership.IsRevoked(claimed->owner))
+              return RetryClaim(participant_id, *claimed->claim);
+            context_.dialog_store.DeleteDialog(claimed->call_id, participant_id, outcome.dialog->term);
+            rooms_.erase(participant_id);
+          }));
 }
 
 void RoomStandby::HandleOutcome(ParticipantId participant_id, Room& room, const ClaimOutcome& outcome) {
@@ -193,6 +229,14 @@ void RoomStandby::HandleOutcome(ParticipantId participant_id, Room& room, const 
     UpdateRoom(CallId(room.call_id), participant_id, dialog->owner, dialog->term);
     return claim_timer_.StartNoLaterThan(context_.scheduler.GetNow());
   }
+  if (room.is_offered && !room.is_released && !context_.membership.IsRevoked(room.owner)) {
+    if (dialog && dialog->claim_id == room.claim->id) return RequestRelease(participant_id, room, outcome);
+    // The owner ends the dialog, or continues it in another call.
+    rooms_.erase(participant_id);
+    return;
+  }
+  // The owner of an offered room has sent media until now.
+  if (room.is_offered) room.claim->start_time = context_.scheduler.GetNow();
   Room claimed = std::move(rooms_.extract(participant_id).mapped());
   // The dialog of a session that was moved continues in the destination.
   if (outcome.session_number == 0 && !outcome.forwarding && claimed.copy && !claimed.is_released) {
@@ -225,6 +269,8 @@ Result<RoomRecord> RoomStandby::CreateRecord(ParticipantId participant_id, Room&
       time = AlignCompositeTime(*time + duration, GetCompositeRung(*time));
     // A later owner may have sent any number of packets.
     if (record->term != room.term) record->sent_streams.clear();
+    // The room may have left the ports of any other owner, which has then reused them.
+    if (record->term == room.term && !room.is_released) record->failed_owner = room.copy->owner;
     record->SkipSentStreamsAhead(context_.scheduler.GetNow() - room.copy->receive_time +
                                  kControlChannelLifetime);
   } else if (record) {
@@ -243,8 +289,8 @@ void RoomStandby::SendBye(RoomRecord& record) const {
   // Another node may have claimed the room since.
   record.dialog.local_sequence_number = (record.term + 2) * kSequenceNumbersPerTerm;
   SipMessage bye = CreateBye(record.dialog, "this participant is no longer in the call");
-  if (record.dialog.is_caller) {
-    SendCallerRequest(context_, std::move(bye), record.dialog.next_hop, [](const SipMessage&) {});
+  if (record.AnswersChallenges()) {
+    SendRequestWithDigest(context_, std::move(bye), record.dialog.next_hop, [](const SipMessage&) {});
   } else {
     context_.endpoint.SendRequest(std::move(bye), record.dialog.next_hop, [](const SipMessage&) {});
   }

@@ -27,7 +27,7 @@ struct RoomHandoff {
 
 // Takes over the rooms of other nodes. Each takeover is a ClaimDialog command, and continues the dialog that
 // its outcome returns. A node claims a room once it has reserved ports, if the call's controller asks it to,
-// or without waiting for that if it has a copy whose owner is revoked or has released the room.
+// or without waiting for that if it has a copy whose owner is revoked, or has released or offered the room.
 class RoomStandby {
  public:
   // `relay_node` is the owner that has released the room, if one has.
@@ -58,12 +58,13 @@ class RoomStandby {
     std::optional<Timestamp> orphan_time;  // When `owner` was found revoked.
     std::optional<RoomCopy> copy;
     std::optional<Claim> claim;
+    bool is_offered = false;  // See `RoomCopyMessage`.
   };
 
   // Returns null if the room has a later term.
   Room* UpdateRoom(const CallId& call_id, ParticipantId participant_id, const NodeIdentity& owner,
                    uint32_t term);
-  void StoreCopy(RoomCopy copy, bool is_released);
+  void StoreCopy(RoomCopy copy, bool is_released, bool is_offered = false);
   void HandleOrphan(const OrphanedDialogMessage& message);
   void PrepareTakeovers();
   bool IsFirstStandby(const RoomCopy& copy) const;
@@ -72,6 +73,11 @@ class RoomStandby {
   // Returns false if the room should be left to a node that has ports.
   bool StartClaim(ParticipantId participant_id, Room& room, bool needs_ports);
   void SendClaim(ParticipantId participant_id, Room& room);
+  // Returns a function that returns null unless the room's current attempt to claim it is still the latest.
+  std::function<Room*()> CreateAttemptLookup(ParticipantId participant_id, const Claim& claim);
+  void RetryClaim(ParticipantId participant_id, Claim& claim);
+  // For a successful claim of an offered room, whose owner is still sending.
+  void RequestRelease(ParticipantId participant_id, Room& room, const ClaimOutcome& outcome);
   void HandleOutcome(ParticipantId participant_id, Room& room, const ClaimOutcome& outcome);
   // Returns the later of the copy and the committed record, in the term of `dialog`.
   Result<RoomRecord> CreateRecord(ParticipantId participant_id, Room& room, const StoredDialog& dialog) const;

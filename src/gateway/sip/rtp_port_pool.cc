@@ -33,19 +33,34 @@ int CountAnnouncedPairs(const AnnouncedPorts& ports, int first_pair, int pair_co
 }  // namespace
 
 RtpPortPool::RtpPortPool(Scheduler& scheduler, const RoomNetwork& network, MetadataStore& metadata_store,
-                         NodeIdentity self, PortQuarantine& ports, uint64_t random_seed)
+                         Disk& disk, NodeIdentity self, PortQuarantine& ports, uint64_t random_seed)
     : scheduler_(scheduler),
       network_(network),
       first_range_pair_((network.rtp_ports.first + 1) / 2),
       range_pair_count_((network.rtp_ports.last + 1) / 2 - first_range_pair_),
       idle_pair_count_(std::min(kMaxIdlePairCount, range_pair_count_ / kRangePairsPerIdlePair)),
       random_engine_(random_seed),
-      announced_ports_(scheduler, metadata_store, self, ports, [this] {
-        // Each restart quarantines the idle pairs, so a node that keeps restarting would use up the range.
-        if (CountAnnouncedPairs(announced_ports_, first_range_pair_, range_pair_count_) <
-            range_pair_count_ / kRangePairsPerAnnouncedPair)
-          std::ignore = FillPool(idle_pair_count_);
-      }) {}
+      announced_ports_(scheduler, metadata_store, self, ports,
+                       [this] {
+                         // Each restart quarantines the idle pairs, so a node that keeps restarting would use
+                         // up the range.
+                         if (CountAnnouncedPairs(announced_ports_, first_range_pair_, range_pair_count_) <
+                             range_pair_count_ / kRangePairsPerAnnouncedPair)
+                           std::ignore = FillPool(idle_pair_count_);
+                       }),
+      used_port_file_(scheduler, disk, std::bind_front(&RtpPortPool::InheritPorts, this)) {}
+
+// The disk may answer after the metadata store.
+void RtpPortPool::InheritPorts(const std::map<uint16_t, WallTime>& end_times) {
+  const auto is_inherited = [&](const ObservedPair& pair) { return end_times.contains(pair.rtp_port); };
+  const size_t pair_count = pairs_.size();
+  pairs_.remove_if(is_inherited);
+  standby_pairs_.remove_if(is_inherited);
+  for (const auto& [rtp_port, end_time] : end_times) {
+    if (!taken_ports_.contains(rtp_port)) announced_ports_.InheritPort(rtp_port, end_time);
+  }
+  std::ignore = FillPool(pair_count);
+}
 
 bool RtpPortPool::PrepareTakeovers(size_t pair_count) {
   pair_count = std::min<size_t>(pair_count, range_pair_count_ / kRangePairsPerStandbyPair);
@@ -100,12 +115,34 @@ Result<RtpPortPool::PortPair> RtpPortPool::TakePorts() {
   }
   PortPair pair{pairs_.front().rtp_port, std::move(pairs_.front().foreign_ssrcs)};
   pairs_.pop_front();
+  taken_ports_.insert(pair.rtp_port);
+  used_port_file_.AddPort(pair.rtp_port);
   return pair;
+}
+
+void RtpPortPool::ReleasePorts(uint16_t rtp_port) {
+  announced_ports_.RemovePort(rtp_port);
+  used_port_file_.RemovePort(rtp_port);
+}
+
+Status RtpPortPool::ReleaseInheritedPorts(const std::vector<uint16_t>& rtp_ports) {
+  if (!announced_ports_.IsLoaded() || !used_port_file_.IsLoaded())
+    return Error{ErrorCode::kUnavailable, "the RTP ports of earlier incarnations are not loaded"};
+  for (const uint16_t rtp_port : rtp_ports) {
+    if (!taken_ports_.contains(rtp_port) && announced_ports_.IsQuarantined(rtp_port)) ReleasePorts(rtp_port);
+  }
+  return kOk;
+}
+
+void RtpPortPool::QuarantinePorts(uint16_t rtp_port) {
+  announced_ports_.QuarantinePort(rtp_port);
+  used_port_file_.QuarantinePort(rtp_port);
 }
 
 uint64_t RtpPortPool::RetainPorts(uint16_t rtp_port) {
   const uint64_t change_number = announced_ports_.AddPort(rtp_port);
   announced_ports_.ExpediteCommit();
+  used_port_file_.AddPort(rtp_port);
   return change_number;
 }
 

@@ -8,6 +8,7 @@
 #include "base/lifetime.h"
 #include "gateway/sip/announced_ports.h"
 #include "gateway/sip/room_network.h"
+#include "gateway/sip/used_port_file.h"
 #include "rtc/sip/rtp_channel.h"
 
 namespace ronde {
@@ -38,7 +39,7 @@ class RtpPortPool {
   };
 
   // `random_seed` is secret, and differs between incarnations.
-  RtpPortPool(Scheduler& scheduler, const RoomNetwork& network, MetadataStore& metadata_store,
+  RtpPortPool(Scheduler& scheduler, const RoomNetwork& network, MetadataStore& metadata_store, Disk& disk,
               NodeIdentity self, PortQuarantine& ports, uint64_t random_seed);
 
   // Observes `pair_count` pairs for takeovers, as far as the range allows. Each call binds or closes a
@@ -51,9 +52,12 @@ class RtpPortPool {
   // Closes the pair that was observed longest, for the caller to bind.
   Result<PortPair> TakePorts();
   // The room will send nothing more to `rtp_port`.
-  void ReleasePorts(uint16_t rtp_port) { announced_ports_.RemovePort(rtp_port); }
+  void ReleasePorts(uint16_t rtp_port);
+  // The same for ports of an earlier incarnation. It ignores those that this one has used, so a repetition
+  // is harmless. Fails until the earlier ports are loaded.
+  Status ReleaseInheritedPorts(const std::vector<uint16_t>& rtp_ports);
   // The caller has closed a pair that it has not released.
-  void QuarantinePorts(uint16_t rtp_port) { announced_ports_.QuarantinePort(rtp_port); }
+  void QuarantinePorts(uint16_t rtp_port);
   // Undoes `ReleasePorts` for a pair that is still bound. Returns the number of the change.
   uint64_t RetainPorts(uint16_t rtp_port);
   bool IsCommitted(uint64_t change_number) const { return announced_ports_.IsCommitted(change_number); }
@@ -70,6 +74,7 @@ class RtpPortPool {
   Status BindStandbyPairs(size_t pair_count);
   std::optional<uint16_t> SelectUnannouncedPort();
   Status BindPair(uint16_t rtp_port);
+  void InheritPorts(const std::map<uint16_t, WallTime>& end_times);
   void AssignPairs(Reservation& reservation);
 
   Scheduler& scheduler_;
@@ -82,7 +87,9 @@ class RtpPortPool {
   std::list<ObservedPair> pairs_;  // The oldest is first.
   // Younger than `pairs_`, and not among the AnnouncedPorts.
   std::list<ObservedPair> standby_pairs_;
+  std::set<uint16_t> taken_ports_;  // By any room of this incarnation.
   AnnouncedPorts announced_ports_;
+  UsedPortFile used_port_file_;
 };
 
 }  // namespace ronde

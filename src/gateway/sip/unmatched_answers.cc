@@ -2,6 +2,7 @@
 
 #include "call/controller/command_client.h"
 #include "gateway/sip/dial_attempt.h"
+#include "gateway/sip/room_record.h"
 #include "gateway/sip/room_responses.h"
 
 namespace ronde {
@@ -60,7 +61,9 @@ void UnmatchedAnswers::HangUp(const SipMessage& response, const SipPeer& peer) {
   SipDialog dialog = SipDialog::CreateForCaller(invite, response, peer);
   context_.counters.Increment("sip_unmatched_answers");
   context_.endpoint.SendAck(dialog.CreateAck(invite), dialog.next_hop);
-  SendCallerRequest(context_, CreateBye(dialog, kCause), dialog.next_hop, [](const SipMessage&) {});
+  // The callee may have refused another node's BYE, and would take that number for a retransmission.
+  dialog.local_sequence_number += kSequenceNumbersPerTerm;
+  SendRequestWithDigest(context_, CreateBye(dialog, kCause), dialog.next_hop, [](const SipMessage&) {});
 }
 
 }  // namespace ronde

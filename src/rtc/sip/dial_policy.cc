@@ -3,6 +3,15 @@
 #include <fmt/format.h>
 
 namespace ronde {
+namespace {
+
+bool IsTrunk(const DialPolicy& policy, const SocketAddress& peer) {
+  return (policy.proxy && policy.proxy->address.ip == peer.ip) ||
+         std::ranges::any_of(policy.authorized_peers,
+                             [&](const IpNetwork& trunk) { return trunk.Contains(peer); });
+}
+
+}  // namespace
 
 Result<SipPeer> DialPolicy::SelectNextHop(const DialTarget& target,
                                           const SipTransport::Listeners& listeners) const {
@@ -32,9 +41,7 @@ Result<DigestParameters> DialPolicy::SelectChallenge(const SipMessage& response,
                           challenge["realm"].substr(0, 64));
       continue;
     }
-    if (!(proxy && proxy->address.ip == peer.ip) &&
-        std::ranges::none_of(authorized_peers,
-                             [&](const IpNetwork& trunk) { return trunk.Contains(peer); })) {
+    if (!IsTrunk(*this, peer)) {
       return Error{ErrorCode::kPermissionDenied,
                    fmt::format("the peer at address={} asks for the credentials of sip_dial_realm, but is "
                                "neither sip_outbound_proxy nor in sip_trunk_addresses",
@@ -44,6 +51,15 @@ Result<DigestParameters> DialPolicy::SelectChallenge(const SipMessage& response,
     cause = "the peer asks for a digest algorithm or qop that is not supported";
   }
   return Error{ErrorCode::kPermissionDenied, cause};
+}
+
+// Each proxy records the true source in the Via header below its own (RFC 3261, section 18.2.1).
+bool DialPolicy::IsSentByTrunk(const SipMessage& request, const SocketAddress& source) const {
+  if (!IsTrunk(*this, source)) return false;
+  return request.vias.size() == 1 ||
+         (request.via_addresses.size() == request.vias.size() &&
+          std::ranges::all_of(request.via_addresses,
+                              [this](const SocketAddress& hop) { return IsTrunk(*this, hop); }));
 }
 
 }  // namespace ronde

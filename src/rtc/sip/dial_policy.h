@@ -22,6 +22,8 @@ struct DialPolicy {
   // Returns the challenge of a 401 or 407 that the credentials answer. Fails if there is none, or if `peer`
   // is no trunk.
   Result<DigestParameters> SelectChallenge(const SipMessage& response, const SocketAddress& peer) const;
+  // Returns true if `request` has passed only `proxy` and `authorized_peers`, from its origin to `source`.
+  bool IsSentByTrunk(const SipMessage& request, const SocketAddress& source) const;
 };
 
 }  // namespace ronde

@@ -64,10 +64,13 @@ class OutgoingInviteTest : public testing::Test {
                      .credentials = {"ronde", "secret"}};
   FakeStreams streams_;
   Counters counters_;
-  SipEndpoint endpoint_{world_.AddHost(),
-                        {.tcp = &streams_, .address = SocketAddress::FromIpv4(0x0a000001, 5060)},
-                        counters_,
-                        [](const SipMessage&, const SipPeer&) {}};
+  simulation::SimulatedHost& host_ = world_.AddHost();
+  const std::unique_ptr<DatagramSocket> socket_ = host_.BindDatagramSocket(5060);
+  SipEndpoint endpoint_{
+      host_,
+      {.udp = socket_.get(), .tcp = &streams_, .address = SocketAddress::FromIpv4(0x0a000001, 5060)},
+      counters_,
+      [](const SipMessage&, const SipPeer&) {}};
   std::optional<OutgoingInvite> invite_;
   std::optional<OutgoingInvite::Answer> answer_;
   std::optional<OutgoingInvite::Failure> failure_;
@@ -158,11 +161,61 @@ TEST_F(OutgoingInviteTest, ContinuesOverTcpIfALargeDatagramIsLost) {
 TEST_F(OutgoingInviteTest, OutlastsTheFailureOfItsTcpCopy) {
   policy_.proxy->protocol = SipProtocol::kUdp;
   StartInvite();
-  world_.RunFor(1s);
+  world_.RunFor(2s);
   Respond(482);
   streams_.close_handler(proxy_address_, "Connection refused");
   world_.RunFor(10s);
   EXPECT_FALSE(failure_);
+}
+
+TEST_F(OutgoingInviteTest, OutlastsACalleeThatTakesTheForwardedTcpCopyForAMergedRequest) {
+  policy_.proxy->protocol = SipProtocol::kUdp;
+  StartInvite();
+  world_.RunFor(1s);
+  EXPECT_THAT(streams_.messages, testing::IsEmpty());
+  world_.RunFor(1s);
+  Respond(100);
+  Respond(482);
+  EXPECT_THAT(streams_.messages.back(), testing::StartsWith("ACK"));
+  EXPECT_FALSE(failure_);
+}
+
+TEST_F(OutgoingInviteTest, KeepsRingingIfTheProxyTimesTheOtherCopyOut) {
+  policy_.proxy->protocol = SipProtocol::kUdp;
+  StartInvite();
+  world_.RunFor(2s);
+  const auto respond_over_udp = [&, socket = world_.AddHost().BindDatagramSocket(5060)](int status) {
+    socket->SendDatagram(host_.GetAddress(5060),
+                         AsBytes(CreateSipResponse(ParseLastInvite(), status, "b").ToString()));
+    world_.RunFor(1s);
+  };
+  respond_over_udp(180);
+  Respond(100);
+  Respond(408);
+  EXPECT_FALSE(failure_);
+  respond_over_udp(486);
+  EXPECT_EQ(failure_.value().status, 486);
+}
+
+TEST(DialPolicyTest, TakesARequestForTheTrunksOwnOnlyIfNoOtherHostHasSentIt) {
+  const SocketAddress trunk = *SocketAddress::FromIp("10.0.2.1", 5060);
+  const DialPolicy policy{.authorized_peers = {*IpNetwork::Parse("10.0.2.0/28")}};
+  const auto is_sent_by_trunk = [&](std::vector<std::string> vias, const SocketAddress& source) {
+    for (std::string& via : vias) via = fmt::format("SIP/2.0/UDP {};branch=z9hG4bK1", via);
+    const SipMessage invite{.method = "INVITE",
+                            .request_uri = {"sip:node"},
+                            .vias = std::move(vias),
+                            .from = {"sip:pbx", "a"},
+                            .to = {"sip:node"},
+                            .call_id = "call",
+                            .sequence_number = 1};
+    return policy.IsSentByTrunk(*SipMessage::Parse(invite.ToString(), source), source);
+  };
+  EXPECT_TRUE(is_sent_by_trunk({"pbx.example"}, trunk));
+  EXPECT_TRUE(is_sent_by_trunk({"10.0.2.1", "10.0.2.2"}, trunk));
+  EXPECT_FALSE(is_sent_by_trunk({"10.0.2.1"}, *SocketAddress::FromIp("10.0.3.1", 5060)));
+  EXPECT_FALSE(is_sent_by_trunk({"10.0.2.1", "10.0.2.2;received=10.0.3.1"}, trunk));
+  EXPECT_FALSE(is_sent_by_trunk({"10.0.2.1", "caller.example"}, trunk));
 }
 
 // The expected values are from Python's hashlib.

@@ -75,6 +75,8 @@ class RtpChannel : private PacketSink {
   void SetPeerAddresses(std::vector<SocketAddress> addresses) {
     options_.peer_addresses = std::move(addresses);
   }
+  // Whether another room has signalled the same address and port, which shows a NAT.
+  void SetAddressShared(bool is_shared) { is_address_shared_ = is_shared; }
   // Starts a new RTP session, with a new SSRC unless it continues `predecessor`. Call `SetTransport` first.
   void StartSession(std::optional<DataRate> pacing_rate, const SentSrtpStream* predecessor);
 
@@ -106,7 +108,7 @@ class RtpChannel : private PacketSink {
   void QueueRtpPackets(const SocketAddress& destination, std::span<const OutgoingPacket> packets);
   // Behind a NAT, the signalled port may lead to another room.
   std::optional<SocketAddress> FindMirrorAddress(const RemoteAddressLatch& latch) const {
-    return remote_.is_behind_nat ? std::nullopt : latch.FindAlternativeAddress();
+    return remote_.is_behind_nat || is_address_shared_ ? std::nullopt : latch.FindAlternativeAddress();
   }
   RemoteAddressLatch::Trust AssessSource(const SocketAddress& source, uint32_t ssrc) const;
   void ReceiveDatagram(RemoteAddressLatch& latch, const SocketAddress& source, MutableByteView datagram,
@@ -135,6 +137,7 @@ class RtpChannel : private PacketSink {
   uint32_t timestamp_offset_ = 0;
   bool needs_timestamp_offset_ = false;
   bool is_rtp_stopped_ = false;
+  bool is_address_shared_ = false;
   Timestamp last_receive_time_;
   Timer timer_;
   KeyframeRequestAligner keyframe_requests_{scheduler_,

@@ -190,12 +190,24 @@ void SipEndpoint::HandleResponse(const SipMessage& response, const SipPeer& peer
   }
   Transaction& transaction = entry->second;
   if (transaction.request->method != response.method) return;
-  if (transaction.has_tcp_copy && peer.protocol == SipProtocol::kTcp) {
-    // The peer has the datagram too, and takes the copy for a merged request.
-    if (response.status == 482 && transaction.peer.protocol == SipProtocol::kUdp)
-      return transport_.SendText(peer, CreateAck(transaction, response).ToString());
-    transaction.peer.protocol = SipProtocol::kTcp;
-    transaction.request->vias = {transport_.FormatVia(SipProtocol::kTcp, response.branch)};
+  // A proxy may forward both copies, in either order. The callee then ignores the later one, which times out,
+  // or refuses it. The transaction follows the copy that rings.
+  if (transaction.has_tcp_copy) {
+    const auto select_copy = [&](SipProtocol protocol) {
+      transaction.peer.protocol = protocol;
+      transaction.request->vias = {transport_.FormatVia(protocol, response.branch)};
+      if (!transaction.cancellation) return;
+      transaction.cancellation->peer = transaction.peer;
+      transaction.cancellation->via = transaction.request->vias.front();
+    };
+    const bool has_other_copy = transaction.cancellation && peer.protocol != transaction.peer.protocol;
+    if (has_other_copy && response.status == 100) return;
+    select_copy(peer.protocol);
+    if (response.status == 482 || (has_other_copy && response.status >= 300 &&
+                                   (response.status == 408 || transaction.cancellation->early_dialog))) {
+      transport_.SendText(transaction.peer, CreateAck(transaction, response).ToString());
+      return select_copy(peer.protocol == SipProtocol::kUdp ? SipProtocol::kTcp : SipProtocol::kUdp);
+    }
   }
   if (response.status < 200) {
     if (is_invite) HandleProvisionalResponse(transaction, response);
@@ -282,7 +294,7 @@ void SipEndpoint::HandleClosedConnection(const SipPeer& connection, std::string_
   }
 }
 
-// A path may drop the fragments of a large INVITE, so its first retransmission also uses TCP. UDP comes
+// A path may drop the fragments of a large INVITE, so its second retransmission also uses TCP. UDP comes
 // first, because many peers have no TCP port, and some firewalls do not refuse a connection.
 void SipEndpoint::SendTcpCopy(Transaction& transaction) {
   const SipPeer& peer = transaction.peer;
@@ -316,7 +328,8 @@ bool SipEndpoint::RetransmitMessage(Transaction& transaction) {
   if (std::exchange(transaction.needs_connection, false)) SendText(transaction);
   if (std::optional<TimeDelta>& interval = transaction.retransmission_interval) {
     SendText(transaction);
-    SendTcpCopy(transaction);
+    // One lost datagram must not ring a callee twice.
+    if (*interval > kSipRetransmissionInterval) SendTcpCopy(transaction);
     interval = std::min(2 * *interval, kSipMaxRetransmissionInterval);
     transaction.timer->StartNoLaterThan(scheduler_.GetNow() + *interval);
   }

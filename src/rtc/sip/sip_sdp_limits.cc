@@ -114,10 +114,11 @@ Status ApplyAudioLimits(const SdpAttributes& attributes, const SdpAttributes& se
   }
   if (rate && *rate < kTelephonyBitrate) {
     std::ranges::stable_partition(formats, is_opus);
-    // A gateway adds G.711 to the offer of a mobile phone, and keeps the limit of that phone's formats.
-    if (!is_opus(formats.front()))
-      warnings.push_back(fmt::format("audio has {} kbps, which exceeds the limit of {} kbps",
-                                     kTelephonyBitrate.GetKbps(), rate->GetKbps()));
+    if (!is_opus(formats.front())) {
+      return Error{ErrorCode::kInvalidArgument,
+                   fmt::format("the limit of {} kbps needs Opus, because G.711 and G.722 have {} kbps",
+                               rate->GetKbps(), kTelephonyBitrate.GetKbps())};
+    }
   }
   if (!is_opus(formats.front())) return kOk;
   const std::string_view parameters =

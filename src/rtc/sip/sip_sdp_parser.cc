@@ -18,20 +18,14 @@ namespace {
 
 Error MakeCause(std::string cause) { return {ErrorCode::kInvalidArgument, std::move(cause)}; }
 
-// Returns the smallest rung if none fits. Below the lowest frame rate of the ladder, that one counts as
-// fitting.
-VideoFormat SelectLargestRung(const H264Parameters& limits) {
-  const auto get_format = [](Rung rung) {
-    return RenditionKey{kCompositeSource, Codec::kH264, rung}.GetFormat();
-  };
-  VideoFormat largest = get_format(kRungs.front());
-  const double max_frame_rate =
-      std::max<double>(limits.max_frame_rate.value_or(INFINITY), largest.frame_rate);
+// Returns nothing if no rung fits.
+std::optional<VideoFormat> SelectLargestRung(const H264Parameters& limits) {
+  std::optional<VideoFormat> largest;
   for (const Rung rung : kRungs) {
-    const VideoFormat format = get_format(rung);
+    const VideoFormat format = RenditionKey{kCompositeSource, Codec::kH264, rung}.GetFormat();
     const uint32_t size = ((format.width + 15U) / 16) * ((format.height + 15U) / 16);
     if (size > limits.max_frame_size || size * format.frame_rate > limits.max_macroblock_rate ||
-        format.frame_rate > std::ceil(max_frame_rate))
+        format.frame_rate > std::ceil(limits.max_frame_rate.value_or(INFINITY)))
       break;
     largest = format;
   }
@@ -101,13 +95,14 @@ Result<std::vector<SipFormat>> ParseVideoFormats(const FormatTable& table) {
     }
     // An answer must not raise the level (RFC 6184, section 8.2.2).
     const uint32_t level = std::min(h264->profile_level_id & 0xff, kLevelOf720p);
-    ranking.emplace(std::tuple(h264->profile_class == H264ProfileClass::kMainOrHigh,
-                               -SelectLargestRung(*h264).height, h264->is_single_unit_mode),
-                    SipFormat{{.codec = Codec::kH264,
-                               .payload_type = payload_type,
-                               .is_single_unit_mode = h264->is_single_unit_mode},
-                              (h264->profile_level_id & ~0xffU) | level,
-                              std::move(h264->parameter_sets)});
+    ranking.emplace(
+        std::tuple(h264->profile_class == H264ProfileClass::kMainOrHigh,
+                   -SelectLargestRung(*h264).value_or(VideoFormat{}).height, h264->is_single_unit_mode),
+        SipFormat{{.codec = Codec::kH264,
+                   .payload_type = payload_type,
+                   .is_single_unit_mode = h264->is_single_unit_mode},
+                  (h264->profile_level_id & ~0xffU) | level,
+                  std::move(h264->parameter_sets)});
   }
   if (ranking.empty()) return cause;
   std::vector<SipFormat> formats;
@@ -232,18 +227,27 @@ Status ParseTransport(const SdpMediaSection& section, const SdpAttributes& sessi
 }
 
 void ParseVideoLimits(const SdpAttributes& attributes, const SdpAttributes& session_attributes,
-                      const FormatTable& table, SipStream& stream, std::vector<std::string>& warnings) {
+                      const FormatTable& table, SipStreamKind kind, SipStream& stream,
+                      std::vector<std::string>& warnings) {
   SipEncoding& encoding = stream.encoding;
   const uint8_t payload_type = encoding.formats.front().payload.payload_type;
   for (const SipFeedbackType& type : kSipFeedbackTypes)
     encoding.*type.is_enabled = stream.accepts_rtcp && HasRtcpFeedback(attributes, payload_type, type.name);
   H264Parameters limits = *H264Parameters::Parse(table.parameters[payload_type]);
   ApplyPictureLimits(attributes, payload_type, limits);
-  const VideoFormat rung = SelectLargestRung(limits);
-  if (std::ceil(limits.max_frame_rate.value_or(INFINITY)) < rung.frame_rate)
+  // A screen keeps its sender's rate, so a smaller rung would not lower it. Slides have at least 5 frames/s.
+  constexpr double kMinSlidesFrameRate = 5;
+  if (kind == SipStreamKind::kSlides && limits.max_frame_rate >= kMinSlidesFrameRate)
+    limits.max_frame_rate.reset();
+  const VideoFormat smallest = RenditionKey{kCompositeSource, Codec::kH264, kRungs.front()}.GetFormat();
+  const std::optional<VideoFormat> rung = SelectLargestRung(limits);
+  if (!rung && std::exchange(stream.is_receiving, false)) {
     warnings.push_back(
-        fmt::format("video has {} frames/s, which exceeds max-fps or a=framerate", rung.frame_rate));
-  stream.max_height = rung.height;
+        fmt::format("no video is sent: {}x{} at {} frames/s exceeds max-fps, a=framerate, "
+                    "a=imageattr or the H.264 level",
+                    smallest.width, smallest.height, smallest.frame_rate));
+  }
+  stream.max_height = rung.value_or(smallest).height;
   stream.max_frame_size = limits.max_frame_size;
   stream.max_macroblock_rate = limits.max_macroblock_rate;
   stream.max_bitrate = std::min(ParseBandwidth(attributes).value_or(limits.max_bitrate), limits.max_bitrate);
@@ -252,7 +256,7 @@ void ParseVideoLimits(const SdpAttributes& attributes, const SdpAttributes& sess
     const DataRate video_rate = std::max(*total_rate - kAudioRate, DataRate());
     stream.max_bitrate = std::min(*stream.max_bitrate, video_rate);
   }
-  const DataRate min_rate = RenditionKey{kCompositeSource, Codec::kH264, kRungs.front()}.GetFormat().bitrate;
+  const DataRate min_rate = smallest.bitrate;
   if (*stream.max_bitrate < min_rate && std::exchange(stream.is_receiving, false)) {
     warnings.push_back(fmt::format("no video is sent: the limit of {} kbps is below {} kbps",
                                    stream.max_bitrate->GetKbps(), min_rate.GetKbps()));
@@ -318,7 +322,7 @@ Result<SipStream> ParseStream(const SdpMediaSection& section, const SdpAttribute
   ParseExtensionIds(attributes, offered_ids);
   HeaderExtensionIds& ids = stream.encoding.extension_ids;
   if (kind != SipStreamKind::kAudio) {
-    ParseVideoLimits(attributes, session_attributes, table, stream, warnings);
+    ParseVideoLimits(attributes, session_attributes, table, kind, stream, warnings);
   } else {
     if (const Status status = ApplyAudioLimits(attributes, session_attributes, stream, warnings); !status)
       return status.GetError();

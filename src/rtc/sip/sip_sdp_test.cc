@@ -37,6 +37,26 @@ TEST(SipSdpTest, PromisesNoVideoBelowTheRateOfTheSmallestRung) {
   }
 }
 
+TEST(SipSdpTest, PromisesNoVideoIfTheSmallestRungExceedsALimit) {
+  for (const char* line : {"a=fmtp:96 max-fps=5", "a=framerate:5", "a=imageattr:96 recv [x=128,y=72]"}) {
+    const SipDescription description =
+        *ParseOffer(std::string("m=video 4000 RTP/AVP 96\na=rtpmap:96 H264/90000\n") + line);
+    EXPECT_FALSE(description.streams[MediaKind::kVideo]->is_receiving) << line;
+    EXPECT_THAT(description.warnings, testing::ElementsAre(HasSubstr("no video is sent")));
+  }
+}
+
+TEST(SipSdpTest, KeepsTheSizeOfSlidesAtALowFrameRate) {
+  const std::string video = "m=video 4000 RTP/AVP 96\na=rtpmap:96 H264/90000\n";
+  const std::string lines = video + "m=application 4004 UDP/BFCP *\na=floorctrl:c-only\n" + video +
+                            "a=content:slides\na=framerate:";
+  for (const int rate : {4, 5, 15}) {
+    const SipDescription description = *ParseOffer(lines + std::to_string(rate));
+    const SipStream& slides = description.streams[SipStreamKind::kSlides].value();
+    EXPECT_EQ(slides.is_receiving ? slides.max_height : 0, rate < 5 ? 0 : 720);
+  }
+}
+
 TEST(SipSdpTest, ReadsThePictureLimitsOfAMediaSection) {
   for (const auto& [line, expected_height] :
        {std::pair("a=framerate:29.97", 720),
@@ -58,8 +78,8 @@ TEST(SipSdpTest, NamesTheAudioLimitsThatItCannotKeep) {
   const SipDescription silent = *ParseOffer("m=audio 4000 RTP/AVP 0\nb=AS:0\n");
   EXPECT_FALSE(silent.streams[MediaKind::kAudio]->is_receiving);
   EXPECT_THAT(silent.warnings, testing::ElementsAre(HasSubstr("no audio is sent")));
-  EXPECT_THAT(ParseOffer("m=audio 4000 RTP/AVP 0\nb=AS:41\n")->warnings,
-              testing::ElementsAre(HasSubstr("limit of 41 kbps")));
+  EXPECT_THAT(ParseOffer("m=audio 4000 RTP/AVP 0\nb=AS:41\n").GetError().message,
+              HasSubstr("limit of 41 kbps"));
   EXPECT_TRUE(ParseOffer("m=audio 4000 RTP/AVP 0\nb=AS:64\n")->warnings.empty());
 }
 

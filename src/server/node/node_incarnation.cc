@@ -170,7 +170,7 @@ NodeIncarnation::NodeIncarnation(const NodeConfig& config, const ClusterKeyRings
   }
   if (environment.room_network != nullptr)
     rooms_.emplace(edge_, membership.GetMetadataStore(), *environment.room_network, keys.token_key,
-                   pin_store_, environment.worker_pool, room_handoff);
+                   pin_store_, environment.worker_pool, environment.disk, room_handoff);
   if (cell_services_) {
     protected_cell_.emplace(cell_services_->context, cell_services_->home_directory,
                             recording_service_.GetContext());

@@ -437,7 +437,8 @@ TEST_F(BreakoutMeetingTest, StartAfterTheLastLeaveRecordsTheNextMeeting) {
 // again 20 s later.
 class BreakoutRedialTest : public MeetingRulesTest {
  protected:
-  bool IsRecordingContinued(bool has_credentials, const CallId& call_id = "call.breakout-1") {
+  bool IsRecordingContinued(bool has_credentials, const CallId& call_id = "call.breakout-1",
+                            bool has_newcomer = false) {
     Dial(edge_index_, has_credentials);
     const std::string identity = ListIdentities("call").at(0);
     recording_path_ = StartRecording();
@@ -447,7 +448,11 @@ class BreakoutRedialTest : public MeetingRulesTest {
     room_.admitted_node = room_.dialog.next_hop.address;
     cluster_.KillNode(edge_index_);
     api_node_index_ = controller_index_;
-    world_.RunFor(20s);
+    world_.RunFor(15s);
+    if (has_newcomer) {
+      EXPECT_FALSE(IsToldOfRecording(Join("carol", controller_index_)));
+    }
+    world_.RunFor(5s);
     Dial(controller_index_, has_credentials);
     world_.RunFor(3s);
     return IsToldOfRecording(Join("bob", controller_index_));
@@ -483,6 +488,10 @@ TEST_F(BreakoutRedialTest, RoomWithAPinContinuesTheMeetingOfTheMainCall) {
 
 TEST_F(BreakoutRedialTest, RoomWithAPinContinuesTheMeeting) {
   EXPECT_TRUE(IsRecordingContinued(/*has_credentials=*/false));
+}
+
+TEST_F(BreakoutRedialTest, RoomWithAPinContinuesTheMeetingAfterANewcomer) {
+  EXPECT_TRUE(IsRecordingContinued(/*has_credentials=*/false, "call.breakout-1", /*has_newcomer=*/true));
 }
 
 TEST_F(MeetingRulesTest, EdgeThatIsCutOffFromTheControllerAdmitsNobodyIntoThePreviousRecording) {

@@ -58,8 +58,8 @@ TEST_F(RestoredPortQuarantineTest, RunningNodeReusesNoPort) {
   EXPECT_EQ(CountReusedPorts(/*restarts_node=*/false), 0);
 }
 
-TEST_F(RestoredPortQuarantineTest, KnownIssueRestartedNodeReusesNoPort) {
-  ExpectKnownIssue("OPEN-17", CountReusedPorts(/*restarts_node=*/true) == 0);
+TEST_F(RestoredPortQuarantineTest, RestartedNodeReusesNoPort) {
+  EXPECT_EQ(CountReusedPorts(/*restarts_node=*/true), 0);
 }
 
 using RestoredRemovalTest = AccessKnownIssueTest;

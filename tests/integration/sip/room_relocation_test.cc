@@ -1,7 +1,5 @@
 // The SIP dialogs of rooms whose node is saturated.
 
-#include "cluster/membership/write_check.h"
-#include "testing/known_issue.h"
 #include "tests/integration/sip/sip_room_test_support.h"
 
 namespace ronde::tools {
@@ -49,6 +47,7 @@ class RoomRelocationTest : public testing::Test {
   simulation::SimulatedWorld world_{1, /*thread_count=*/1};
   SimulatedCluster cluster_{world_, {.node_count = 4, .burn_ns_per_pixel = 1, .node_core_count = 1}};
   std::deque<ScriptedRoom> rooms_;
+  std::deque<ScriptedRoom> other_rooms_;
 };
 
 TEST_F(RoomRelocationTest, PreviousNodeDoesNotEndTheDialogOfARelocatedRoom) {
@@ -92,14 +91,54 @@ TEST_F(RoomRelocationTest, RoomsStayWhileEtcdIsAtItsQuota) {
   ExpectRoomsToStay();
 }
 
-// The node releases rooms that no standby can claim any more.
-TEST_F(RoomRelocationTest, KnownIssueRoomsStayIfEtcdFailsRightAfterTheWriteCheck) {
-  simulation::SimulatedMetadataService& etcd = world_.GetMetadataService();
+TEST_F(RoomRelocationTest, RoomsKeepTheirMediaIfEtcdFailsAfterTheFirstClaim) {
   SaturateNode();
-  ASSERT_TRUE(world_.RunUntil([&] { return etcd.GetEntries().contains(std::string(kWriteCheckKey)); }, 3s));
-  etcd.SetFull(true);
-  RecoverNodeLater();
-  ExpectKnownIssue("RELOC-1", CountRooms("BYE") == 0);
+  ASSERT_TRUE(world_.RunUntil([&] { return CountRooms("INVITE") > 0; }, 3s));
+  world_.GetMetadataService().SetFull(true);
+  ExpectRoomsToStay();
+}
+
+TEST_F(RoomRelocationTest, RoomsStayIfNoStandbyHasPorts) {
+  for (int index = 1; index < 4; ++index) {
+    // Other rooms use up the ports that the node listens on, and it can bind no further one.
+    RoomNetwork& network = cluster_.GetRoomNetwork(index);
+    std::set<int> bound_ports;
+    for (int port = network.rtp_ports.first; port <= network.rtp_ports.last; ++port) {
+      if (world_.GetNetwork().IsDatagramPortBound(cluster_.GetNodeHost(index), port))
+        bound_ports.insert(port);
+    }
+    network.bind_rtp_port = [bound_ports, bind_port = network.bind_rtp_port](uint16_t port) {
+      return bound_ports.contains(port) ? bind_port(port) : Error{ErrorCode::kConflict, "the port is in use"};
+    };
+    for (int attempt = 0; attempt < 100; ++attempt) {
+      if (other_rooms_.emplace_back(world_, cluster_, CreateSdp()).Dial(index, "other").status != 200) break;
+    }
+  }
+  SaturateNode();
+  ExpectRoomsToStay();
+}
+
+TEST_F(RoomRelocationTest, RoomsThatHangUpWhileTheirClaimsWaitAreNotTakenOver) {
+  world_.GetMetadataService().SetFull(true);
+  SaturateNode();
+  world_.RunFor(3s);
+  RecoverNode();
+  for (ScriptedRoom& room : rooms_) EXPECT_EQ(room.SendRequest(room.CreateRequest("BYE")).status, 200);
+  world_.GetMetadataService().SetFull(false);
+  world_.RunFor(20s);
+  EXPECT_EQ(CountRooms("INVITE"), 0);
+  EXPECT_EQ(CountRooms("BYE"), 0);
+}
+
+TEST_F(RoomRelocationTest, RoomsMoveIfTheirNodeCrashesWhileTheirClaimsWait) {
+  world_.GetMetadataService().SetFull(true);
+  SaturateNode();
+  world_.RunFor(3s);
+  cluster_.KillNode(0);
+  world_.GetMetadataService().SetFull(false);
+  world_.RunFor(10s);
+  EXPECT_EQ(CountRooms("INVITE"), kRoomCount);
+  EXPECT_EQ(CountRooms("BYE"), 0);
 }
 
 }  // namespace

@@ -203,6 +203,7 @@ void ScriptedRoom::HandleRequest(const SipMessage& request, const SipPeer& peer)
     response = CreateSipResponse(request, 422);
     response.AddHeader("Min-SE", fmt::to_string(min_session_seconds));
   }
+  if (edit_dialog_response) edit_dialog_response(request, response);
   if (request.method == "INVITE" && response.IsSuccess()) {
     dialog.RefreshTarget(request, peer);
     ApplyDescription(request);

@@ -64,6 +64,8 @@ class ScriptedRoom {
   uint32_t min_session_seconds = 0;
   // If set, it returns the status for each request.
   std::function<int(const SipMessage&)> select_status;
+  // If set, it may change the response to each request in a dialog.
+  std::function<void(const SipMessage& request, SipMessage& response)> edit_dialog_response;
   // If set, requests from other IP addresses are dropped, as by a stateful firewall.
   std::optional<SocketAddress> admitted_node;
   bool ignores_cancel = false;

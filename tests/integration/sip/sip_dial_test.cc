@@ -22,6 +22,14 @@ class SipDialTest : public ApiTest {
   void ChangePolicy(const std::function<void(DialPolicy&)>& change) {
     for (int index = 0; index < kNodeCount; ++index) change(cluster_.GetRoomNetwork(index).dial_policy);
   }
+  // Another node's BYE may precede the ACK, and a room may ignore that one.
+  void ObserveByeAfterAck() {
+    room_.edit_dialog_response = [this](const SipMessage& request, SipMessage&) {
+      has_bye_after_ack_ |= request.method == "BYE" && room_.ack_count > 0;
+    };
+  }
+  bool has_bye_after_ack_ = false;
+
   // A call that only rings has no description that names it.
   int SelectCallController() {
     int node_index = 0;
@@ -246,13 +254,14 @@ TEST_F(SipDialTest, CrashOfTheDiallingNodeIsUnknownAndAnotherNodeStopsTheRinging
 }
 
 TEST_F(SipDialTest, RoomThatAnswersWhileTheDiallingNodeIsPausedGetsABye) {
+  ObserveByeAfterAck();
   room_.ignores_cancel = true;
   const int owner = StartRinging();
   cluster_.SetNodePaused(owner, true);
   room_.RespondToCall(200);
   WaitForState("unknown");
   cluster_.SetNodePaused(owner, false);
-  EXPECT_TRUE(world_.RunUntil([&] { return room_.CountRequests("BYE") > 0 && room_.ack_count > 0; }, 10s));
+  EXPECT_TRUE(world_.RunUntil([&] { return has_bye_after_ack_; }, 10s));
   EXPECT_THAT(ListEvents(), ElementsAre("queued", "dialling", "ringing", "unknown"));
 }
 
@@ -399,6 +408,7 @@ class SipAnswerFaultTest : public SipDialTest, public ::testing::WithParamInterf
 
 TEST_P(SipAnswerFaultTest, AcknowledgedRoomJoinsOrGetsABye) {
   const auto [delay, is_pause] = GetParam();
+  ObserveByeAfterAck();
   room_.ignores_cancel = true;
   const int owner = StartRinging();
   world_.GetNetwork().SetDefaultConditions({.delay = 1ms});
@@ -418,6 +428,7 @@ TEST_P(SipAnswerFaultTest, AcknowledgedRoomJoinsOrGetsABye) {
   } else {
     EXPECT_EQ(state, "unknown");
     EXPECT_EQ(room_.ack_count > 0, is_pause);
+    EXPECT_EQ(has_bye_after_ack_, is_pause);
     EXPECT_GT(room_.CountRequests("BYE"), 0);
   }
 }
