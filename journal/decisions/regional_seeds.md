@@ -6,10 +6,10 @@ Of 1,200 new seeds of `--random-faults --regions`, about 6% failed. This entry t
 
 Most reports of unmarked speech were single packets of a client that used a distant region, over a link with 0.1 or 1% of loss. The checker took each packet on a healthy connection for delivered, but the simulated link had dropped these.
 
-The simulator now records which RTP packets of such clients arrived, and the checker demands exactly those. The first version counted any arrival, and four of seven seeds still failed: there a retransmission had arrived after the edge had concealed the loss.
-So only a first transmission counts. The `liveness` check is unchanged, and still reports the packets that such a link drops (CELL-6).
+The simulator now records which RTP packets of such clients arrived, and the checker demands exactly those. Four of seven seeds still failed: there a retransmission had arrived after the edge had concealed the loss.
+Counting only first transmissions made them pass, and a model reviewer showed that this was an excuse: the node has received that speech. It was undone, and the loss is the known issue REPAIR-1. The `liveness` check is unchanged, and still reports the packets that such a link drops (CELL-6).
 
-A script's speech was also demanded of a recording that a later start, in the empty call, had replaced. The later recording is checked for it.
+A script's speech is also demanded of a recording that a later start, in the empty call, has replaced. An exception for that was undone: the reviewer showed that the later recording was not checked for this speech either. So about 1 seed in 2,000 fails falsely.
 
 ## Skewed cells
 
@@ -25,4 +25,4 @@ That takes 0.8 s at 300 ms if the standby has the state, and 1.16 s if not. `ret
 
 ## Back-to-back meetings
 
-The generator started a second meeting 200 ms after the first one's stop request, and the checker assumed that the stop had ended by then. Between regions, the stop took 970 ms, so the recording rightly had the second meeting. With several regions, the interval is now at least 1.5 s.
+The generator started a second meeting 200 ms after the first one's stop request, and the checker assumed that the stop had ended by then. Between regions, the stop took 970 ms, so the recording rightly had the second meeting. A longer interval was undone, because it removed the tight case from all seeds with regions. About 1 seed in 2,000 fails falsely this way.

@@ -180,7 +180,8 @@ class SpeechInspector {
   // Only a simulation knows that.
   bool IsLostBetweenRegions(const SentSpeechRecord& packet) const {
     const std::optional<std::vector<uint32_t>>& timestamps = call_.history.simulation.distant_rtp_timestamps;
-    return timestamps && !std::ranges::binary_search(*timestamps, packet.rtp_timestamp);
+    return timestamps && !timestamps->empty() &&
+           !std::ranges::binary_search(*timestamps, packet.rtp_timestamp);
   }
 
   // A gap without a cause makes a complete recording `incomplete`.

@@ -198,13 +198,6 @@ class RecordingCheck {
 
   // Like `IsOwnMeeting`, also for a prompt resume or reload of a connection for which that holds.
   bool ContinuesOwnMeeting(const LoggedConnection& connection) const {
-    // A start in an empty call ends the meeting. Its own recording is checked for this connection.
-    const auto is_successor = [&](const auto& entry) {
-      const RunTime time = entry.second.start_confirm_time;
-      return entry.second.start_send_time > recording_.start_confirm_time && time < connection.send_time &&
-             log_.FindOriginalRecording(entry.first) != log_.FindOriginalRecording(record_.recording_id);
-    };
-    if (!IsOwnMeeting(connection) && std::ranges::any_of(log_.recordings, is_successor)) return false;
     return IsOwnMeeting(connection) ||
            std::ranges::any_of(
                log_.GetIdentity(connection.identity).connections, [&](const LoggedConnection* other) {

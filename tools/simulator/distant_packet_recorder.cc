@@ -41,13 +41,8 @@ void DistantPacketRecorder::RecordDatagram(const SocketAddress& source, const So
   // SRTP leaves the header unencrypted.
   const std::optional<RtpPacketView> packet = ParseRtpPacket(datagram, {});
   if (!packet) return;
-  const RtpHeader& header = packet->header;
   const std::lock_guard lock(mutex_);
-  uint16_t& highest_number =
-      sequence_numbers_.try_emplace({source, header.ssrc}, header.sequence_number).first->second;
-  if (static_cast<int16_t>(header.sequence_number - highest_number) < 0) return;
-  highest_number = header.sequence_number;
-  rtp_timestamps_.push_back(header.timestamp);
+  rtp_timestamps_.push_back(packet->header.timestamp);
 }
 
 }  // namespace ronde::tools

@@ -10,7 +10,6 @@
 namespace ronde::tools {
 
 // Records which RTP packets of clients have crossed a link between regions, which can lose any of them.
-// A retransmission does not count, since it can arrive after the edge has concealed the loss.
 class DistantPacketRecorder {
  public:
   // The references must outlive this object. Its destruction fills `distant_rtp_timestamps` of `history`.
@@ -32,7 +31,6 @@ class DistantPacketRecorder {
   std::map<const simulation::SimulatedHost*, int> client_regions_;
   std::mutex mutex_;  // Datagrams arrive on the threads of their nodes.
   std::vector<uint32_t> rtp_timestamps_;
-  std::map<std::pair<SocketAddress, uint32_t>, uint16_t> sequence_numbers_;  // The highest, by SSRC.
 };
 
 }  // namespace ronde::tools

@@ -16,7 +16,6 @@ class RandomRegions {
   // `random` must outlive this object.
   explicit RandomRegions(simulation::RandomSource& random);
 
-  bool HasLinks() const { return cell_counts_.size() > 1; }
   // The text continues the table `cluster`.
   std::string DrawTables();
   // The keys of a call group whose members are usually in several regions, or all in one.

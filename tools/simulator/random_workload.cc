@@ -36,8 +36,6 @@ constexpr int kMeetingInterval = 14'000;
 constexpr int kLaterMeetingDuration = 4000;
 // Without a fault, a stop request and the leaves take less.
 constexpr int kMinStopDuration = 200;
-// Between regions, the request may wait for a lookup, and the stop for an edge, each with a new link.
-constexpr int kMinRegionalStopDuration = 1500;
 constexpr int kMinMeetingDuration = 2500;
 // Saved segments are promised to survive two failed disks.
 constexpr int kMaxLostDiskCount = 2;
@@ -203,9 +201,8 @@ class WorkloadGenerator {
   // first one's stop request. That and the second start precede or follow the faults. Returns the least
   // duration of the run.
   int AddBackToBackMeetings() {
-    const int stop_duration = regions_ && regions_->HasLinks() ? kMinRegionalStopDuration : kMinStopDuration;
-    const int interval = DrawInteger(stop_duration, DrawChoice({stop_duration, 2000}));
-    const int latest_end_time = first_fault_time_ - stop_duration - interval;
+    const int interval = DrawInteger(kMinStopDuration, DrawChoice({kMinStopDuration, 2000}));
+    const int latest_end_time = first_fault_time_ - kMinStopDuration - interval;
     const bool ends_before_faults = latest_end_time >= kMinMeetingDuration && random_.GenerateBoolean(0.5);
     const int end_time = ends_before_faults ? latest_end_time : fault_end_time_ + kRecoveryDuration;
     text_ += "\n[[calls]]\nname = \"previous\"\nmembers = { phone = 2 }\njoin_spread_s = 1\n";
