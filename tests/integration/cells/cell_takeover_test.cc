@@ -172,8 +172,8 @@ TEST_F(CellTakeoverTest, AdmitsAndModeratesWhileThePartnerFails) {
   cluster_.KillCell(partner_);
   const Timestamp start_time = world_.GetNow();
   JoinCall("second", 5 * home_ + 1);
-  // The join waits for the end of the term.
-  EXPECT_LT(world_.GetNow() - start_time, 850ms);
+  // The join waits for the end of the term: 0.4 s and two commits of the directory.
+  EXPECT_LT(world_.GetNow() - start_time, 500ms);
   api_node_index_ = 5 * home_;
   Post("participants/second/remove");
   EXPECT_LT(world_.GetNow() - start_time, 2s);
