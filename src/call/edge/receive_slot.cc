@@ -97,7 +97,7 @@ void ReceiveSlot::ApplyTarget() {
   const size_t replay_size = switcher_->SetTarget(
       {option.location, option.layer_index, max_temporal_layer, source_.kind == SourceKind::kScreen},
       std::max<int64_t>(estimate.GetBytesIn(now + max_replay_duration - replay_start_time), 0),
-      client_.GetMaxReplayAge(now, source_.kind), client_.replay_allowance);
+      client_.GetMaxReplayAge(now), client_.replay_allowance);
   if (replay_size == 0) return;
   client_.replay_end_time =
       replay_start_time + estimate.GetTransmissionTime(static_cast<int64_t>(replay_size));

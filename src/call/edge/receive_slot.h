@@ -43,9 +43,6 @@ class ReceiveSlot {
     std::optional<Timestamp> min_replay_time;
     // Since when the client may receive video. See `StreamSwitcher::SetAdmissionTime`.
     Timestamp admission_time = Timestamp::min();
-    // Nothing kept the client out before `admission_time`. It may then start a camera from the cache, because
-    // a keyframe for each join costs capacity.
-    bool was_call_open = false;
 
     // See `StreamSwitcher::SetTarget`.
     size_t* replay_allowance = nullptr;
@@ -55,9 +52,7 @@ class ReceiveSlot {
     // Runs when `IsRateReduced` may have changed.
     std::function<void()> on_rate_changed;
 
-    TimeDelta GetMaxReplayAge(Timestamp now, SourceKind kind) const {
-      if (was_call_open && kind == SourceKind::kCamera && min_replay_time == admission_time)
-        return TimeDelta::max();
+    TimeDelta GetMaxReplayAge(Timestamp now) const {
       return min_replay_time ? now - *min_replay_time : TimeDelta::max();
     }
   };

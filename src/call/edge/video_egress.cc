@@ -143,7 +143,6 @@ VideoEgress::~VideoEgress() {
 void VideoEgress::SetBlocked(bool is_blocked) {
   if (!std::exchange(is_blocked_, is_blocked) || is_blocked) return;
   client_.admission_time = context_.scheduler.GetNow();
-  client_.was_call_open = call_.GetSettings().version == Epoch{};
   // A client that continues an earlier connection has a limit already, and was admitted before it.
   if (!client_.min_replay_time && client_.min_publish_time == Timestamp::min())
     client_.min_replay_time = client_.admission_time;
@@ -287,7 +286,7 @@ void VideoEgress::PrefetchStreams(std::span<const SubscriptionRequest> requests,
     TimeDelta max_age = allows_long_replay ? kMaxPrefetchedKeyframeAge : kMaxShortReplayKeyframeAge;
     if (is_small_view) max_age = kMaxSmallViewKeyframeAge;
     if (client_.min_replay_time == client_.admission_time)
-      max_age = std::min(max_age, client_.GetMaxReplayAge(context_.scheduler.GetNow(), option->source.kind));
+      max_age = std::min(max_age, client_.GetMaxReplayAge(context_.scheduler.GetNow()));
     prefetcher_.AddStream(option->location, max_age);
   }
 }

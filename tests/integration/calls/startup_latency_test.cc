@@ -2,7 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "testing/known_issue.h"
 #include "tools/checker/run_analysis.h"
 #include "tools/simulator/simulation_run.h"
 #include "tools/workload/workload_parser.h"
@@ -53,8 +52,8 @@ TEST(StartupLatencyTest, JoinerOfACreatedCallGetsNoVideoFromBeforeItsJoin) {
             0);
 }
 
-TEST(StartupLatencyTest, KnownIssueJoinerOfAnOpenCallGetsNoVideoFromBeforeItsJoin) {
-  ExpectKnownIssue("OPEN-20", CountFramesFromBeforeTheJoin("") == 0);
+TEST(StartupLatencyTest, JoinerOfAnOpenCallGetsNoVideoFromBeforeItsJoin) {
+  EXPECT_EQ(CountFramesFromBeforeTheJoin(""), 0);
 }
 
 TEST(StartupLatencyTest, LowRateScreenLayerServesPhoneWithoutEncoder) {
