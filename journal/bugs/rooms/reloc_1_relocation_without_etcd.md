@@ -20,7 +20,9 @@ if the call's home is another cell whose etcd is down. The node cannot simply re
 **Fix.** A saturated owner only offers the room, and stays its owner in all respects. The standby that has committed a claim asks for the release, and gets the final record in the response. If the owner is revoked first, it takes over as after a crash.
 Without a claim nothing happens, whatever the cause. The write check is deleted.
 
-**Tests.** `RoomRelocationTest.RoomsKeepTheirMediaIfEtcdFailsAfterTheFirstClaim` replaces the expected failure, whose trigger was the write check. `RoomsStayIfNoStandbyHasPorts` and the two cases `...WhileTheirClaimsWait` are new.
+**What failed.** The first version claimed while the standby's ports were still being committed. A standby that was cut off from etcd then got the room released, and could not announce it. An offered room is now claimed only with ready ports: `RoomRelocationPartitionTest`.
+
+**Tests.** `RoomRelocationTest.RoomsKeepTheirMediaIfEtcdFailsAfterTheFirstClaim` replaces the expected failure, whose trigger was the write check. `RoomsStayIfNoStandbyHasPorts` and the two cases `...WhileTheirClaimsWait` are new. Of these four, only the one without ports fails with the write check.
 
 **Cost.** One appended field in `room.copy`, and the request `room.release`. A node of 0.3.0 ignores an offer. A claim that has waited for etcd moves its room even if the node has recovered.
 From reading: if the standby fails between its claim and its request, the next standby takes the room over as after a crash, while the owner still sends.

@@ -126,6 +126,10 @@ void RoomStandby::HandleOrphan(const OrphanedDialogMessage& message) {
     StartClaim(message.participant_id, *room, /*needs_ports=*/message.age < kPortShortageTimeout);
 }
 
+bool RoomStandby::IsServedByOwner(const Room& room) const {
+  return room.is_offered && !room.is_released && !context_.membership.IsRevoked(room.owner);
+}
+
 bool RoomStandby::IsClaimDue(Room& room) {
   if (room.is_released || room.is_offered) return true;
   if (!room.copy || !context_.membership.IsRevoked(room.owner)) return false;
@@ -181,6 +185,9 @@ void RoomStandby::SendClaim(ParticipantId participant_id, Room& room) {
   Claim& claim = *room.claim;
   claim.controller = FindCallController(context_.membership, room.call_id);
   ++claim.attempt_count;
+  // The ports need a commit too, and a room has no media from its release until they are ready.
+  if (IsServedByOwner(room) && !context_.port_pool.IsReady(claim.ports))
+    return RetryClaim(participant_id, claim);
   context_.messenger.Call(
       claim.controller.id,
       ClaimDialogRequest{room.call_id,
@@ -229,7 +236,7 @@ void RoomStandby::HandleOutcome(ParticipantId participant_id, Room& room, const 
     UpdateRoom(CallId(room.call_id), participant_id, dialog->owner, dialog->term);
     return claim_timer_.StartNoLaterThan(context_.scheduler.GetNow());
   }
-  if (room.is_offered && !room.is_released && !context_.membership.IsRevoked(room.owner)) {
+  if (IsServedByOwner(room)) {
     if (dialog && dialog->claim_id == room.claim->id) return RequestRelease(participant_id, room, outcome);
     // The owner ends the dialog, or continues it in another call.
     rooms_.erase(participant_id);

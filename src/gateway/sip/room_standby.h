@@ -68,6 +68,8 @@ class RoomStandby {
   void HandleOrphan(const OrphanedDialogMessage& message);
   void PrepareTakeovers();
   bool IsFirstStandby(const RoomCopy& copy) const;
+  // True for an offered room until its owner has released it or is revoked.
+  bool IsServedByOwner(const Room& room) const;
   bool IsClaimDue(Room& room);
   void ClaimDueRooms();
   // Returns false if the room should be left to a node that has ports.

@@ -98,6 +98,27 @@ TEST_F(RoomRelocationTest, RoomsKeepTheirMediaIfEtcdFailsAfterTheFirstClaim) {
   ExpectRoomsToStay();
 }
 
+// The parameter is the node that keeps etcd, besides the saturated one. Only the call's controller commits
+// claims.
+class RoomRelocationPartitionTest : public RoomRelocationTest, public testing::WithParamInterface<int> {};
+
+TEST_P(RoomRelocationPartitionTest, RoomsStayIfTheirStandbysCannotCommitPorts) {
+  for (int index = 1; index < 4; ++index) {
+    if (index == GetParam()) continue;
+    ASSERT_TRUE(cluster_.SetNodeMetadataPartition(index, true));
+    // Callers at the entry screen use up the ports that are committed already.
+    for (int count = 0; count < 8; ++count) {
+      other_rooms_.emplace_back(world_, cluster_, CreateSdp()).Dial(index, "call", [](SipMessage& invite) {
+        invite.request_uri.text = "sip:node";
+      });
+    }
+  }
+  SaturateNode();
+  ExpectRoomsToStay();
+}
+
+INSTANTIATE_TEST_SUITE_P(Nodes, RoomRelocationPartitionTest, testing::Range(0, 4));
+
 TEST_F(RoomRelocationTest, RoomsStayIfNoStandbyHasPorts) {
   for (int index = 1; index < 4; ++index) {
     // Other rooms use up the ports that the node listens on, and it can bind no further one.
