@@ -118,6 +118,8 @@ void FloorSession::RevokeFloor() {
 void FloorSession::RevokeLostGrant() {
   if (!lost_request_id_) return;
   revoked_request_id_ = std::exchange(lost_request_id_, std::nullopt);
+  // A room takes the last status for that of the floor.
+  needs_floor_status_ |= state_.holder == Holder::kOther;
   notification_timer_.StartAfter({});
 }
 

@@ -186,5 +186,20 @@ TEST_F(FloorSessionTest, RepeatsARevocationWhenTheClientReturnsFromAnOutage) {
   EXPECT_THAT(Send(acknowledgement), ElementsAre("4 7"));
 }
 
+TEST_F(FloorSessionTest, NamesTheOtherPresenterAgainAfterRevokingALostGrant) {
+  const auto acknowledge = [this](Primitive primitive) {
+    BfcpMessage acknowledgement = CreateRequest(primitive);
+    acknowledgement.transaction_id = messages_.back().transaction_id;
+    return Send(acknowledgement);
+  };
+  session_.Start();
+  session_.SetOtherPresenter(true);
+  ASSERT_THAT(Receive(), ElementsAre("8 3"));
+  acknowledge(Primitive::kFloorStatusAck);
+  session_.RevokeLostGrant();
+  ASSERT_THAT(Receive(), ElementsAre("4 7"));
+  EXPECT_THAT(acknowledge(Primitive::kFloorRequestStatusAck), ElementsAre("8 3"));
+}
+
 }  // namespace
 }  // namespace ronde
