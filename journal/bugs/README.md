@@ -335,6 +335,7 @@
 - [USE-6: a key rotation revoked all short PINs, unannounced](operations/use_6_rotation_revokes_short_pins.md)
 - [USE-8 to USE-11, OPEN-42: the command line and the package](operations/use_8_to_11_command_line.md)
 - [ZONE-3, ZONE-4: usage still counted two kinds of outage](operations/zone_3_4_usage_counts_outage.md)
+- [TRUNK-3: usage lost the minutes of a meeting whose controller was paused](operations/trunk_3_paused_controller_loses_usage.md)
 
 ## Privacy
 
@@ -547,6 +548,10 @@
 - [FIX-97: monitors with an outdated cluster size revoke nobody](regressions/fix_97_outdated_cluster_size.md)
 - [BOUND-1: long playback queries stalled a node's main thread](regressions/bound_1_long_playback_queries.md)
 - [HOSTING-1, 4, 6 and 7: gaps in the first version of the breakout updates](regressions/hosting_1_prepared_moderators_and_rounds.md)
+- [FLOOR-1: after a drain, a room was no longer told that another one presents](regressions/floor_1_revocation_hides_presenter.md)
+- [TRUNK-1: one lost INVITE datagram ended a ringing dial](regressions/trunk_1_tcp_copy_ends_dial.md)
+- [TRUNK-2: a room behind a NAT got another call's media](regressions/trunk_2_mirror_reaches_other_room.md)
+- [TRUNK-4: `a=framerate` shrank a shared screen to 360p](regressions/trunk_4_framerate_shrinks_slides.md)
 
 ## Rooms
 
@@ -582,6 +587,8 @@
 - [SPEC-15, SPEC-16: a second path, a BYE before the ACK, and glare](rooms/spec_15_16_transactions.md)
 - [SPEC-6: one failed session refresh ended a call](rooms/spec_6_failed_refresh.md)
 - [SPEC-7, SPEC-17: a room and its node disagreed about the floor](rooms/spec_7_floor_release.md)
+- [SIP-1: a PBX that had called challenged the takeover, which ended the call](rooms/sip_1_challenged_takeover.md)
+- [SIP-2: the node exceeded limits of a room's SDP with a warning](rooms/sip_2_exceeded_limits.md)
 
 ## Simulation
 
