@@ -238,7 +238,13 @@ TEST_F(LocalClusterTest, StartsWithoutTheNodesOfARetiredCell) {
   ASSERT_TRUE(result) << result.GetError().message;
   cluster = *std::move(result);
   EXPECT_EQ(cluster->GetNodeProcessId(0), 0);
-  EXPECT_THAT(run_command({"call", "create", "standup", "--json"}), testing::HasSubstr(R"("cell":"us-0")"));
+  // A node is ready before each monitor has reached the directory.
+  std::string output;
+  WaitUntil([&] {
+    output = run_command({"call", "create", "standup", "--json"});
+    return output.find("has not reached the directory yet") == std::string::npos;
+  });
+  EXPECT_THAT(output, testing::HasSubstr(R"("cell":"us-0")"));
 }
 
 TEST_F(LocalClusterTest, MigratesEtcdDataThatWasCreatedWithoutTls) {
