@@ -27,7 +27,9 @@ class RecordingMonitor {
   void SetObservation(Observation observation);
   void SetCompositeRefused(bool is_refused);
   // Absent while no composite runs.
-  void SetComposite(std::optional<CompositeWriter> composite) { composite_ = composite; }
+  void SetComposite(std::optional<CompositeWriter> composite) {
+    if (composite && recording_.expects_writer) recording_.composite = composite;
+  }
   // The composite has been refused from `start_time` until now.
   void AddRefusal(WallTime start_time);
   void HandleWriterStatus(NodeIdentity writer, const WriterStatus& status);
@@ -37,10 +39,8 @@ class RecordingMonitor {
 
   const std::optional<RecordingId>& GetRecordingId() const { return recording_.id; }
   std::optional<SaveFault> GetFault() const { return recording_.fault; }
-  // Returns the encoder that may hold video for the recording.
-  std::optional<CompositeWriter> FindComposite() const {
-    return recording_.expects_writer ? composite_ : std::nullopt;
-  }
+  // Returns the last encoder that may hold video for the recording. Its writer can outlive the composite.
+  std::optional<CompositeWriter> FindComposite() const { return recording_.composite; }
   bool HasMedia() const { return observation_.has_media; }
   // Returns the live node that had the writer when the meeting last lost all its participants.
   std::optional<NodeIdentity> FindSuspendedWriter() const;
@@ -52,6 +52,7 @@ class RecordingMonitor {
     std::optional<RecordingId> id;
     bool expects_writer = false;
     Timestamp writer_deadline;
+    std::optional<CompositeWriter> composite;
     Epoch writer_epoch{};
     std::optional<NodeIdentity> writer;
     std::optional<NodeIdentity> suspended_writer;
@@ -78,7 +79,6 @@ class RecordingMonitor {
   const ControllerContext& context_;
   const std::function<void()> on_changed_;
   Observation observation_;
-  std::optional<CompositeWriter> composite_;
   Recording recording_;
 };
 

@@ -90,6 +90,27 @@ TEST_F(UncommittedCompositeTest, IsSavedBeforeTheStopAnswers) {
   EXPECT_GE(frame_count, 170) << recording;
 }
 
+TEST_F(UncommittedCompositeTest, IsMarkedIfItsNodeFailsAfterTheLastLeave) {
+  world_.GetMetadataService().SetFull(true);
+  for (ScriptedParticipant& participant : participants_) participant.SendMessage(R"({"type": "leave"})");
+  world_.RunFor(200ms);
+  cluster_.SetNodePaused(encoder_index_, true);
+  world_.GetMetadataService().SetFull(false);
+  EXPECT_EQ(RepeatStop().at("state"), "stopped");
+  const json::value recording = RequestJson("GET", path_);
+  EXPECT_EQ(recording.at_pointer("/gaps/0/reason"), "writer_failed") << recording;
+}
+
+TEST_F(UncommittedCompositeTest, StaysStoppedIfTheCompositeEndedBeforeTheStop) {
+  world_.GetMetadataService().SetFull(true);
+  for (ScriptedParticipant& participant : participants_) participant.SendMessage(R"({"type": "leave"})");
+  world_.RunFor(200ms);
+  world_.GetMetadataService().SetFull(false);
+  ASSERT_EQ(RepeatStop().at("state"), "stopped");
+  EXPECT_NE(ReadRecord().FindLastCompositeLedger(), nullptr);
+  EXPECT_FALSE(world_.RunUntil([&] { return ReadRecord().GetState() != RecordingState::kStopped; }, 3s));
+}
+
 TEST_F(UncommittedCompositeTest, IsMarkedIfItsNodeFails) {
   cluster_.SetNodePaused(encoder_index_, true);
   EXPECT_EQ(RepeatStop().at("state"), "stopped");
