@@ -41,12 +41,7 @@ Compositor::Compositor(const RenditionEnvironment& environment, Messenger& messe
       tick_time_(environment.scheduler.GetNow()),
       frame_timer_(environment.scheduler, [this] { HandleTick(); }) {
   output.SetCallbacks({.on_ready = [this] { ComposeDuePicture(); },
-                       .on_position_reported =
-                           [this](FramePosition position) {
-                             // Any client can report the present, which must not move the timeline.
-                             if (position.capture_time > GetCaptureTime(environment_.scheduler.GetNow()))
-                               AdvanceClock(position);
-                           }});
+                       .on_position_reported = std::bind_front(&Compositor::HandleReportedPosition, this)});
   frame_timer_.StartPeriodic(GetFrameInterval(format_));
 }
 
@@ -127,6 +122,8 @@ void Compositor::ContinueAfter(const ProducerProgress& progress) {
     if (entry != progress.tile_positions.end()) tile.predecessor_position = entry->second;
   }
   catch_up_deadline_ = environment_.scheduler.GetNow() + kCatchUpTimeout;
+  clock_offset_ += progress.recording_offset;
+  output_.AddRecordingOffset(progress.recording_offset);
   const FramePosition position = progress.position;
   const CaptureTime end_time = position.capture_time + GetFrameInterval(format_);
   const Timestamp now = environment_.scheduler.GetNow();
@@ -243,14 +240,26 @@ void Compositor::ComposeDuePicture() {
   output_.EncodePicture(std::move(picture));
 }
 
+// `position` may be on another cell's clock. The recording omits the step, because its speech is on this
+// cell's.
+void Compositor::HandleReportedPosition(FramePosition position) {
+  // Any client can report the present, which must not move the timeline.
+  if (position.capture_time <= GetCaptureTime(environment_.scheduler.GetNow())) return;
+  const TimeDelta step = AdvanceClock(position);
+  output_.AddRecordingOffset(step);
+  last_capture_time_ += step;
+  if (continuation_time_) *continuation_time_ += step;
+}
+
 // The previous writer's wall clock may have been ahead of this node's.
-void Compositor::AdvanceClock(FramePosition reported_position) {
+TimeDelta Compositor::AdvanceClock(FramePosition reported_position) {
   const CaptureTime min_time = reported_position.capture_time + GetFrameInterval(format_);
   const TimeDelta step = min_time - GetCaptureTime(environment_.scheduler.GetNow());
-  if (step <= TimeDelta::zero()) return;
+  if (step <= TimeDelta::zero()) return {};
   clock_offset_ += step;
   output_.RequestKeyframe();
   environment_.counters.Increment("encoding_timeline_steps");
+  return step;
 }
 
 }  // namespace ronde

@@ -67,7 +67,9 @@ class Compositor : public PictureProducer {
   CaptureTime GetCaptureTime(Timestamp now) const {
     return CaptureTime(now.time_since_epoch() + clock_offset_);
   }
-  void AdvanceClock(FramePosition reported_position);
+  void HandleReportedPosition(FramePosition position);
+  // Returns the step of the timeline.
+  TimeDelta AdvanceClock(FramePosition reported_position);
 
   const RenditionEnvironment& environment_;
   Messenger& messenger_;

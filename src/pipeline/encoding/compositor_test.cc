@@ -153,6 +153,34 @@ TEST(CompositorTest, StepsAbovePositionThatSubscriberSawFromPredecessor) {
   EXPECT_GT(keyframe->frame->position, last_position);
 }
 
+TEST(CompositorTest, RecordsOnTheClusterClockAfterAReportedPositionAndAHandover) {
+  EncodingCluster cluster(3);
+  cluster.AddBrowser(0);
+  const auto get_lead = [&](const FramePointer& frame) {
+    return frame->position.capture_time.time_since_epoch() -
+           cluster.nodes.GetNode(0).host.GetWallTime().time_since_epoch();
+  };
+  StartRenditionRequest request = cluster.CreateCompositeRequest();
+  request.recording_id = "standup-1";
+  request.predecessor = cluster.StartRendition(1, request);
+  TestViewer& viewer = cluster.AddViewer(0, *request.predecessor);
+  cluster.world.RunFor(1s);
+  viewer.subscription->ReportPosition({0, viewer.frames.back().frame->position.capture_time + 10s});
+  cluster.world.RunFor(1s);
+  const FramePosition last_position = viewer.frames.back().frame->position;
+  EXPECT_GT(get_lead(viewer.frames.back().frame), 9900ms);
+  EXPECT_LT(std::chrono::abs(get_lead(cluster.recordings.at(0).frames.back())), 50ms);
+
+  viewer.subscription->UpdateLocation(cluster.StartRendition(2, request));
+  cluster.world.RunFor(1s);
+  EXPECT_GT(viewer.frames.back().frame->position.capture_time, last_position.capture_time + 900ms);
+  const std::vector<FramePointer>& frames = cluster.recordings.at(1).frames;
+  EXPECT_LT(std::chrono::abs(get_lead(frames.back())), 50ms);
+  const TimeDelta interval =
+      frames.front()->position.capture_time - cluster.recordings[0].frames.back()->position.capture_time;
+  EXPECT_LT(std::chrono::abs(interval - 33'334us), 1ms);
+}
+
 TEST(CompositorTest, KeepsItsTimelineWhileASubscriberReportsThePresent) {
   EncodingCluster cluster(2);
   const TestViewer& viewer =

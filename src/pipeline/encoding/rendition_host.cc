@@ -207,7 +207,8 @@ void RenditionHost::HandleReleaseRequest(
     return responder(std::optional<ProducerProgress>());
   std::optional<ProducerProgress> progress;
   if (const std::optional<FramePosition> position = entry->second->output->GetLastPosition())
-    progress = {*position, entry->second->producer->GetTilePositions()};
+    progress = {*position, entry->second->producer->GetTilePositions(),
+                entry->second->output->GetRecordingOffset()};
   RemoveRendition(id, StartRenditionResponse{.outcome = StartOutcome::kNoSlot});
   environment_.counters.Increment("encoding_handovers");
   responder(progress);

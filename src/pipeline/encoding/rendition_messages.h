@@ -113,8 +113,9 @@ struct HideFrozenTileMessage {
 struct ProducerProgress {
   FramePosition position;                            // Of the last frame.
   std::map<SourceId, FramePosition> tile_positions;  // Of a composite: the newest frame of each source.
+  TimeDelta recording_offset{};                      // See `RenditionOutput::GetRecordingOffset`.
 
-  RONDE_SERIALIZE(position, tile_positions)
+  RONDE_SERIALIZE(position, tile_positions, recording_offset)
 };
 
 // From a successor to the owner. Stops the rendition if it runs under `epoch`, and answers with the position

@@ -22,6 +22,13 @@ FramePointer CompleteKeyframe(const Frame& frame, WallTime publish_time, bool is
   return copy;
 }
 
+FramePointer ShiftCaptureTime(const FramePointer& frame, TimeDelta shift) {
+  if (shift == TimeDelta::zero()) return frame;
+  auto shifted_frame = std::make_shared<Frame>(*frame);
+  shifted_frame->position.capture_time += shift;
+  return shifted_frame;
+}
+
 }  // namespace
 
 RenditionOutput::RenditionOutput(const RenditionEnvironment& environment, const CallId& call_id,
@@ -104,15 +111,16 @@ void RenditionOutput::EncodePicture(Picture picture) {
   const WallTime publish_time = picture.source_publish_time.value_or(environment_.scheduler.GetWallTime());
   encoder_->EncodePicture(
       picture, force_keyframe,
-      [this, publish_time, is_replayed = picture.is_replayed,
+      [this, publish_time, recording_offset = recording_offset_, is_replayed = picture.is_replayed,
        is_still = picture.is_still](const Result<FramePointer>& frame) {
         is_encoding_ = false;
         if (!frame) {
           environment_.counters.Increment("encoding_encode_errors");
           spdlog::warn("picture not encoded key={}: {}", key_.ToString(), frame.GetError().message);
         } else if (CheckLease()) {
-          WriteFrame((*frame)->is_keyframe ? CompleteKeyframe(**frame, publish_time, is_replayed, is_still)
-                                           : *frame);
+          WriteFrame(
+              (*frame)->is_keyframe ? CompleteKeyframe(**frame, publish_time, is_replayed, is_still) : *frame,
+              recording_offset);
         }
         if (callbacks_.on_ready) callbacks_.on_ready();
       });
@@ -140,7 +148,7 @@ bool RenditionOutput::CheckLease() {
   return false;
 }
 
-void RenditionOutput::WriteFrame(const FramePointer& frame) {
+void RenditionOutput::WriteFrame(const FramePointer& frame, TimeDelta recording_offset) {
   if (frame->is_keyframe) {
     keyframe_limiter_.ClearRequest();
     environment_.counters.Increment("encoding_keyframes");
@@ -148,7 +156,8 @@ void RenditionOutput::WriteFrame(const FramePointer& frame) {
   last_position_ = frame->position;
   // The recording comes first: local subscribers are served inside `SendFrame`, which takes time in which the
   // lease could end.
-  if (recording_sink_ && !is_recording_paused_) recording_sink_->WriteFrame(frame);
+  if (recording_sink_ && !is_recording_paused_)
+    recording_sink_->WriteFrame(ShiftCaptureTime(frame, -recording_offset));
   publication_->SendFrame(frame);
 }
 

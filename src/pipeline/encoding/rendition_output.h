@@ -43,6 +43,10 @@ class RenditionOutput {
 
   // The recording gets no frames meanwhile, and continues after a gap.
   void SetRecordingPaused(bool is_paused);
+  // The recording's capture times are this much lower than the subscribers'.
+  TimeDelta GetRecordingOffset() const { return recording_offset_; }
+  // Applies from the next `EncodePicture` on.
+  void AddRecordingOffset(TimeDelta offset) { recording_offset_ += offset; }
 
   bool IsReady() const { return IsWriting() && !is_encoding_; }
   bool IsEncoderSuspended() const { return encoder_->IsSuspended(); }
@@ -52,7 +56,8 @@ class RenditionOutput {
   // subscribers, the recording and the log.
   void AddMissedPictures(int64_t count);
   void MarkUndecodableSource(CaptureTime time, std::optional<CaptureTime> start_time) {
-    if (recording_sink_) recording_sink_->MarkUndecodableSource(time, start_time);
+    if (start_time) *start_time -= recording_offset_;
+    if (recording_sink_) recording_sink_->MarkUndecodableSource(time - recording_offset_, start_time);
   }
   void MarkRecordingActivity(Timestamp time) {
     if (recording_sink_) recording_sink_->MarkActivity(time);
@@ -77,7 +82,7 @@ class RenditionOutput {
   Timestamp GetEarliestHandoverTime() const;
 
  private:
-  void WriteFrame(const FramePointer& frame);
+  void WriteFrame(const FramePointer& frame, TimeDelta recording_offset);
   void ReportRateChange();
 
   const RenditionEnvironment& environment_;
@@ -93,6 +98,7 @@ class RenditionOutput {
   MissedPictureMonitor missed_pictures_;
   Timestamp last_keyframe_time_;
   std::optional<FramePosition> last_position_;
+  TimeDelta recording_offset_{};
   // True if the next frame must be a keyframe, whatever the rate limit.
   bool needs_keyframe_ = true;
   bool is_encoding_ = false;
