@@ -10,4 +10,4 @@ Found by the regional simulation, seed 72001313.
 
 **Cost.** Such a stop waits for one more request and commit.
 
-**Open.** A controller that takes over between the composite's end and the stop does not know that writer.
+**Open.** A controller that takes over between the composite's end and the stop does not know that writer (STOP-2, `KnownIssueIsMarkedIfTheControllerAlsoFailsAfterTheLastLeave`).

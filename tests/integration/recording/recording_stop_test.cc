@@ -5,6 +5,7 @@
 #include <boost/json/parse.hpp>
 
 #include "recording/catalog/catalog_format.h"
+#include "testing/known_issue.h"
 #include "tests/integration/api/api_test_support.h"
 
 namespace ronde::tools {
@@ -109,6 +110,20 @@ TEST_F(UncommittedCompositeTest, StaysStoppedIfTheCompositeEndedBeforeTheStop) {
   ASSERT_EQ(RepeatStop().at("state"), "stopped");
   EXPECT_NE(ReadRecord().FindLastCompositeLedger(), nullptr);
   EXPECT_FALSE(world_.RunUntil([&] { return ReadRecord().GetState() != RecordingState::kStopped; }, 3s));
+}
+
+TEST_F(UncommittedCompositeTest, KnownIssueIsMarkedIfTheControllerAlsoFailsAfterTheLastLeave) {
+  world_.GetMetadataService().SetFull(true);
+  for (ScriptedParticipant& participant : participants_) participant.SendMessage(R"({"type": "leave"})");
+  world_.RunFor(200ms);
+  cluster_.SetNodePaused(encoder_index_, true);
+  cluster_.SetNodePaused(api_node_index_, true);
+  const int controller_index = api_node_index_;
+  while (api_node_index_ == controller_index || api_node_index_ == encoder_index_)
+    api_node_index_ = (api_node_index_ + 1) % kNodeCount;
+  world_.GetMetadataService().SetFull(false);
+  ASSERT_EQ(RepeatStop().at("state"), "stopped");
+  ExpectKnownIssue("STOP-2", RequestJson("GET", path_).at_pointer("/gaps/0/reason") == "writer_failed");
 }
 
 TEST_F(UncommittedCompositeTest, IsMarkedIfItsNodeFails) {
