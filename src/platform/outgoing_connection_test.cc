@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <poll.h>
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/write.hpp>
@@ -68,6 +69,10 @@ TEST_F(OutgoingConnectionTest, ClosesAStalledConnectionWhoseDataFitsTheKernelsQu
   ASSERT_TRUE(loop.RunUntil([&] { return error.has_value(); }, 40s));
   EXPECT_THAT(error->message, testing::HasSubstr("has taken no data for 10 s"));
   EXPECT_EQ(connection->GetQueuedSize(), 0);
+  // The server must get an RST without sending anything, or it refuses the next publisher.
+  tcp::socket server = listener.accept();
+  pollfd request{.fd = server.native_handle(), .events = POLLRDHUP, .revents = 0};
+  EXPECT_EQ(poll(&request, 1, 5000), 1);
 }
 
 TEST_F(OutgoingConnectionTest, AWebhooksStatusCountsAlthoughItsBodyDoesNotEnd) {

@@ -1,7 +1,9 @@
 #include "platform/system_tcp_connector.h"
 
 #include <fmt/format.h>
+#include <linux/sockios.h>
 #include <netinet/tcp.h>
+#include <sys/ioctl.h>
 
 #include <atomic>
 #include <boost/asio/post.hpp>
@@ -68,8 +70,23 @@ namespace {
 constexpr TimeDelta kLingerTimeout = 1s;
 // The kernel would take megabytes, and so hide a slow receiver from `GetQueuedSize`.
 constexpr int kMaxUnsentKernelSize = 64 << 10;
-// At a low bitrate, that queue takes minutes to fill, so the kernel must report the stall.
+// At a low bitrate, that queue takes minutes to fill, so the socket polls the acknowledged size.
+// TCP_USER_TIMEOUT would close the connection without an RST, and the server would keep its side open.
 constexpr TimeDelta kAcknowledgementTimeout = 10s;
+constexpr TimeDelta kStallCheckInterval = 250ms;
+
+// Returns the connection's total of acknowledged bytes, or nothing if no data awaits an acknowledgement.
+std::optional<uint64_t> GetAcknowledgedSize(int descriptor) {
+  int pending_size = 0;
+  // The kernel's `tcp_info` up to `tcpi_bytes_acked`, which glibc's declaration lacks.
+  std::array<uint64_t, 16> info{};
+  socklen_t info_size = sizeof(info);
+  if (ioctl(descriptor, SIOCOUTQ, &pending_size) != 0 || pending_size == 0 ||
+      getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, info.data(), &info_size) != 0 ||
+      info_size != sizeof(info))
+    return std::nullopt;
+  return info.back();
+}
 
 // Used on the network thread, except for the public fields. Its pending operations own it. Each completion
 // handler starts the next operation, which is no recursion.
@@ -82,7 +99,8 @@ class Socket : public std::enable_shared_from_this<Socket> {
         server_(std::move(server)),
         callbacks_(std::move(callbacks)),
         stream_(boost::beast::tcp_stream(loop.GetNetworkThread().GetContext())),
-        linger_timer_(stream_.get_executor()) {}
+        linger_timer_(stream_.get_executor()),
+        stall_timer_(stream_.get_executor()) {}
 
   void PostOperation(std::function<void(Socket&)> operation) {
     asio::post(stream_.get_executor(),
@@ -115,6 +133,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
   void Reset() {
     is_closed_ = true;
     attempts_.reset();
+    stall_timer_.cancel();
     SetOption(SOL_SOCKET, SO_LINGER, linger{1, 0});
     stream_.next_layer().close();
   }
@@ -132,10 +151,22 @@ class Socket : public std::enable_shared_from_this<Socket> {
     if (error || is_closed_) return Fail("connection to", error);
     SetOption(IPPROTO_TCP, TCP_NODELAY, 1);
     SetOption(IPPROTO_TCP, TCP_NOTSENT_LOWAT, kMaxUnsentKernelSize);
-    SetOption(IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<unsigned>(kAcknowledgementTimeout / 1ms));
+    CheckStall({}, {});
     if (!server_.uses_tls) return HandleOpen({});
     stream_.ConnectTls(*tls_.context, server_.host,
                        [self = shared_from_this()](const ErrorValue& error) { self->HandleOpen(error); });
+  }
+
+  // `previous_size` has been the result of `GetAcknowledgedSize` for `stall_duration`.
+  void CheckStall(std::optional<uint64_t> previous_size, TimeDelta stall_duration) {
+    if (is_closed_) return;
+    const std::optional<uint64_t> size = GetAcknowledgedSize(stream_.next_layer().socket().native_handle());
+    if (!size || size != previous_size) stall_duration = {};
+    if (stall_duration >= kAcknowledgementTimeout) return Fail("connection to", asio::error::timed_out);
+    stall_timer_.expires_after(kStallCheckInterval);
+    stall_timer_.async_wait([self = shared_from_this(), size, stall_duration](const ErrorValue&) {
+      self->CheckStall(size, stall_duration + kStallCheckInterval);
+    });
   }
 
   void HandleOpen(const ErrorValue& error) {
@@ -202,6 +233,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
   NetworkStream stream_;
   std::shared_ptr<void> attempts_;
   asio::steady_timer linger_timer_;
+  asio::steady_timer stall_timer_;
   std::deque<Bytes> queue_;
   size_t written_size_ = 0;  // Of the first entry of `queue_`.
   std::array<uint8_t, 4096> input_{};

@@ -4,7 +4,7 @@ Found by a model tester.
 
 **Cause.** The 10 s began only once the kernel's queue was full.
 
-**Fix.** The socket has a `TCP_USER_TIMEOUT` of 10 s.
+**Fix.** The socket has a `TCP_USER_TIMEOUT` of 10 s. [MEDIA-4](media_4_outage_locks_stream_out.md) replaced it.
 
 **Test.** `OutgoingConnectionTest.ClosesAStalledConnectionWhoseDataFitsTheKernelsQueue`
 
