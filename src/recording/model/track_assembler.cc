@@ -29,6 +29,13 @@ constexpr TimeDelta kMaxBurstLead = kMaxAudioLateness + 1s;
 // First packets that gain less than a third of real time are taken for a fast clock, and others for a
 // backlog.
 constexpr int kMaxClockLeadDivisor = 3;
+// A draining uplink queue gains time too, so those packets wait for up to the first of these. They were a
+// backlog if later ones have gained nothing for the second. With kMaxBurstLead, the wait fits
+// kMaxArrivalCount.
+constexpr TimeDelta kMaxClockObservation = 20s;
+constexpr TimeDelta kMinSteadyDuration = 2s;
+// Between two surplus packets of a fast clock, which has at most one in four.
+constexpr TimeDelta kMinSurplusInterval = 3 * kAudioPacketDuration;
 constexpr TimeDelta kInconclusiveStallTimeout = 2s;
 // The transit time follows a sender's clock that is off by up to 2%.
 constexpr int kMaxDriftDivisor = 50;
@@ -195,8 +202,10 @@ bool TrackAssembler::UpdateTransitTime(Speaker& speaker, const Arrival& arrival,
   const TimeDelta lead = arrival.GetTransitTime() - least_delayed.GetTransitTime();
   const TimeDelta burst_duration = least_delayed.time - arrival.time;
   const bool is_fast = burst_duration > kMaxBurstLead && lead > burst_duration / kMaxDriftDivisor &&
-                       lead < burst_duration / kMaxClockLeadDivisor;
+                       lead < burst_duration / kMaxClockLeadDivisor &&
+                       speaker.arrivals.back().time - least_delayed.time < kMinSteadyDuration;
   if (!speaker.transit_time && (lead > kMaxBurstLead || is_fast)) {
+    if (lead <= kMaxBurstLead && !is_last && now < arrival.time + kMaxClockObservation) return false;
     speaker.is_fast = is_fast;
     speaker.transit_time = arrival.GetTransitTime();
     return true;
@@ -219,6 +228,12 @@ std::optional<CaptureTime> TrackAssembler::PlacePacket(Speaker& speaker, const F
       kAudioPacketDuration,
       std::chrono::round<AudioPacketCount>(capture_time - std::exchange(speaker.capture_time, capture_time)));
   const CaptureTime due_time = capture_time + *speaker.transit_time + packet.sync_delay;
+  if (!speaker.time || abs(*speaker.transit_time - speaker.steady_transit_time) > kMaxSpeechError) {
+    speaker.steady_transit_time = *speaker.transit_time;
+    speaker.steady_start_time = capture_time;
+  }
+  // A stall holds the transit time of a fast clock for at most kMaxAudioLateness.
+  if (capture_time - speaker.steady_start_time > 2 * kMaxAudioLateness) speaker.is_fast = false;
   if (!speaker.time) {
     speaker.lead_start_time = speaker.backlog_start_time = capture_time;
     speaker.has_interruption = false;
@@ -238,7 +253,9 @@ std::optional<CaptureTime> TrackAssembler::PlacePacket(Speaker& speaker, const F
   if ((std::exchange(speaker.has_interruption, false) || is_pause) && abs(error) > kMaxPauseError) {
     time = RoundToPacket(due_time);
     if (IsSpeechLevel(packet.audio_level)) time = std::max(time, *speaker.time + kAudioPacketDuration);
-  } else if (speaker.is_fast && error < -kMaxSpeechError) {
+  } else if (speaker.is_fast && error < -kMaxSpeechError &&
+             capture_time - speaker.correction_time >= kMinSurplusInterval) {
+    speaker.correction_time = capture_time;
     time -= kAudioPacketDuration;
   } else if (may_correct && abs(error) > kMaxSpeechError &&
              capture_time - speaker.correction_time >= kCorrectionInterval) {

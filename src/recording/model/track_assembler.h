@@ -60,6 +60,9 @@ class TrackAssembler {
     TimeDelta clock_lead{};
     // The sender is steadily faster than real time, so its lead cannot wait for a pause.
     bool is_fast = false;
+    // `transit_time` has been near `steady_transit_time` since the capture time `steady_start_time`.
+    TimeDelta steady_transit_time{};
+    CaptureTime steady_start_time;
     bool is_listed = false;  // A segment has had its identity, apart from provisional packets.
   };
 

@@ -241,6 +241,23 @@ TEST_F(TrackAssemblerTest, KeepsTheSpeechOfASenderThatIsSlightlyFasterThanRealTi
   }
 }
 
+TEST_F(TrackAssemblerTest, PlacesTheSpeechOfASlowlyDrainingQueueAtItsSendTime) {
+  for (TimeDelta time = 1s; time < 26s; time += 20ms)
+    ScheduleSpeech(time, time + 20ms, 20ms, time + 2s - (time - 1s) / 5);
+  EXPECT_THAT(MeasureOffsetsMs(27s), Each(Le(20)));
+}
+
+TEST_F(TrackAssemblerTest, KeepsTheBacklogOfASenderThatIsNoLongerFast) {
+  ScheduleSpeech(1s, 28s, 18ms);
+  capture_origin += 3s;
+  ScheduleSpeech(28s, 40s);
+  // A delay of 2 s lasts for 8 s, and ends in a burst.
+  for (TimeDelta time = 40s; time < 60s; time += 20ms)
+    ScheduleSpeech(time, time + 20ms, 20ms, std::min<TimeDelta>(time + 2s, 50s));
+  max_overlap_count = 3s / 20ms;
+  EXPECT_EQ(MeasureOffsetsMs(63s).size(), send_times.size());
+}
+
 TEST_F(TrackAssemblerTest, LimitsTheSizeOfASegmentAndMarksWhatTheLastOneOmits) {
   TrackAssembler assembler;
   for (TimeDelta time = 0s; time < 10s; time += 20ms) {
