@@ -17,8 +17,8 @@ constexpr int kMaxSpeed = 2;
 constexpr TimeDelta kMaxBurstDuration = 5s;
 // A shorter one could be jitter.
 constexpr TimeDelta kMinClockPause = 40ms;
-// A smaller lead could be the end of a delay.
-constexpr TimeDelta kMinClockStep = 300ms;
+// A smaller lead could be the end of a delay, which the transit time has followed for up to 100 s.
+constexpr TimeDelta kMinClockStep = 2s;
 constexpr TimeDelta kMinTransitObservation = 1s;
 // The transit time follows a sender's clock that is slow by up to 2%.
 constexpr int kMaxDriftDivisor = 50;

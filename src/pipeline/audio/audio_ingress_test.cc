@@ -4,6 +4,7 @@
 #include <rapidcheck/gtest.h>
 
 #include "pipeline/audio/audio_test_support.h"
+#include "testing/known_issue.h"
 #include "testing/simulated_io/simulated_world.h"
 
 namespace ronde {
@@ -70,6 +71,29 @@ TEST(AudioIngressTest, RemovesAForwardStepOfTheRtpClockAndKeepsAPause) {
     const FramePointer packet = microphone.SendPacket(Codec::kOpus, time + clock_offset, {15 << 3});
     ASSERT_EQ(packet->position.capture_time, CaptureTime(time));
   }
+}
+
+// The uplink has `delay` from second 3 to a pause at `end_time`. Returns the error of the next packet's
+// capture time.
+TimeDelta MeasureShiftAfterDelay(TimeDelta delay, TimeDelta end_time) {
+  Microphone microphone(/*has_audio_level=*/true);
+  for (TimeDelta time = 0s; time < end_time; time += 20ms, microphone.world.RunFor(20ms)) {
+    if (time == 3s) microphone.world.RunFor(delay);
+    microphone.SendPacket(Codec::kOpus, time, {15 << 3});
+  }
+  microphone.world.RunFor(5s - delay);
+  return microphone.SendPacket(Codec::kOpus, end_time + 5s, {15 << 3})->position.capture_time -
+         CaptureTime(end_time + 5s);
+}
+
+TEST(AudioIngressTest, KeepsThePauseInWhichADelayEnds) {
+  EXPECT_EQ(MeasureShiftAfterDelay(500ms, 30s), 0s);
+  EXPECT_EQ(MeasureShiftAfterDelay(1900ms, 200s), 0s);
+  EXPECT_EQ(MeasureShiftAfterDelay(4s, 90s), 0s);
+}
+
+TEST(AudioIngressTest, KeepsThePauseInWhichALongAndLargeDelayEnds) {
+  ExpectKnownIssue("MEDIA-3b", MeasureShiftAfterDelay(3s, 200s) == 0s);
 }
 
 TEST(AudioIngressTest, TreatsDtxPacketAsSilence) {
