@@ -232,6 +232,28 @@ TEST_F(OvertakenSpeechTest, KeepsTheSpeechBeforeAMute) {
       [&] { speaker_->SendMessage(R"({"type": "source", "kind": "microphone", "enabled": false})"); });
 }
 
+TEST_F(OvertakenSpeechTest, OmitsTheSpeechAfterAMute) {
+  StartSpeaker(0);
+  StartRecording();
+  simulation::SimulatedHost& host = cluster_.GetNodeHost(0);
+  host.LimitResources({.peer_port = SimulatedControlPlane::kPeerPort, .media_thread_count = 0});
+  world_.RunFor(4s);
+  host.Pause();
+  world_.RunFor(30ms);
+  timer_.Stop();
+  speaker_->SendMessage(R"({"type": "source", "kind": "microphone", "enabled": false})");
+  const std::string_view payload = "\xf8muted";
+  for (int index = 0; index < 10; ++index) {
+    world_.RunFor(20ms);
+    speaker_->SendAudioPacket(Bytes(payload.begin(), payload.end()), /*audio_level=*/20,
+                              client_host_.GetNow().time_since_epoch());
+  }
+  host.Resume();
+  world_.RunFor(3s);
+  RequestJson("POST", path_ + "/stop");
+  ExpectKnownIssue("MEDIA-1", ReadTrack().find(payload) == std::string::npos);
+}
+
 TEST_F(OvertakenSpeechTest, KeepsTheSpeechBeforeALeave) {
   ExpectAllSpeechAfter([&] { speaker_->SendMessage(R"({"type": "leave"})"); });
 }
