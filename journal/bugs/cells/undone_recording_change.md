@@ -15,3 +15,5 @@ Found by the simulator's checker, in 3 of 30 runs of one workload of CELL-36. Af
 **Tests.** `UndoneCommitTest`.
 
 **Cost.** One key per call that is taken over, in a cell with webhooks. A lost cell with a held start or stop returns only once its partner answers. Without webhooks the record stays as it was committed, which contradicts nothing that anybody was told.
+
+**Later.** The deletion lost saved data, and [was removed](partner_4_return_deletes_recording.md).

@@ -3,15 +3,14 @@
 #include <spdlog/spdlog.h>
 
 #include "call/state/call_copy.h"
-#include "recording/service/recording_control.h"
 
 // See base/io/task.h for why no temporary is part of a co_await expression.
 namespace ronde {
 namespace {
 
-// Returns the starts and stops that the partner may lack, by the sequence of their commit.
-std::multimap<uint64_t, CallEvent> ListHeldRecordingEvents(const CallId& call_id, const CallHead& head,
-                                                           const std::map<std::string, std::string>& values) {
+// Returns the stops that the partner may lack, by the sequence of their commit.
+std::multimap<uint64_t, CallEvent> ListHeldRecordingStops(const CallId& call_id, const CallHead& head,
+                                                          const std::map<std::string, std::string>& values) {
   std::multimap<uint64_t, CallEvent> events;
   if (head.first_held_sequence == 0) return events;
   CallRecord record;
@@ -22,8 +21,7 @@ std::multimap<uint64_t, CallEvent> ListHeldRecordingEvents(const CallId& call_id
     const Result<OutboxEntry> entry = OutboxFormat::Decode(value, call_id);
     if (sequence < head.first_held_sequence || !entry) continue;
     for (const CallEvent& event : entry->events) {
-      if (event.type == CallEventType::kRecordingStarted || event.type == CallEventType::kRecordingStopped)
-        events.emplace(sequence, event);
+      if (event.type == CallEventType::kRecordingStopped) events.emplace(sequence, event);
     }
   }
   return events;
@@ -47,7 +45,7 @@ Task<Result<uint64_t>> ReadInheritedSequence(HomeClaimer& home, CallId call_id) 
 
 Task<Status> RevertUndoneRecordingEdits(RecordingContext& context, HomeClaimer& home, CallId call_id,
                                         CallHead head, std::map<std::string, std::string> values) {
-  const std::multimap<uint64_t, CallEvent> events = ListHeldRecordingEvents(call_id, head, values);
+  const std::multimap<uint64_t, CallEvent> events = ListHeldRecordingStops(call_id, head, values);
   if (events.empty()) co_return kOk;
   const Result<uint64_t> inherited_sequence = co_await ReadInheritedSequence(home, call_id);
   if (!inherited_sequence) co_return inherited_sequence.GetError();
@@ -58,18 +56,10 @@ Task<Status> RevertUndoneRecordingEdits(RecordingContext& context, HomeClaimer& 
   };
   for (const auto& [sequence, event] : events) {
     if (sequence <= *inherited_sequence) continue;
-    const bool is_start = event.type == CallEventType::kRecordingStarted;
-    Status status = kOk;
-    if (is_start) {
-      status = co_await DeleteRecording(context, event.recording_id);
-    } else {
-      const Result<StoredRecording> stored =
-          co_await context.catalog.UpdateRecording(event.recording_id, set_stop_reason);
-      if (!stored) status = stored.GetError();
-    }
-    if (!status && status.GetError().code == ErrorCode::kUnavailable) co_return status;
-    spdlog::warn("event=recording_change_undone recording_id={} change={}", event.recording_id,
-                 is_start ? "start" : "stop");
+    const Result<StoredRecording> stored =
+        co_await context.catalog.UpdateRecording(event.recording_id, set_stop_reason);
+    if (!stored && stored.GetError().code == ErrorCode::kUnavailable) co_return stored.GetError();
+    spdlog::warn("event=recording_change_undone recording_id={} change=stop", event.recording_id);
   }
   co_return kOk;
 }

@@ -5,9 +5,10 @@
 
 namespace ronde {
 
-// In a lost cell, before it discards a call: reverts what the call's last commits, which the partner never
-// had and nobody was told of, have done to its recordings. The catalog then agrees with the partner's webhook
-// events. `values` are the call's keys other than its head. Idempotent.
+// In a lost cell, before it discards a call: gives the reason `cell_lost` to the recordings that were stopped
+// by commits which the partner never had, as the partner's webhook events do. A recording that such a commit
+// has started stays, since it may have saved segments. `values` are the call's keys other than its head.
+// Idempotent.
 Task<Status> RevertUndoneRecordingEdits(RecordingContext& context, HomeClaimer& home, CallId call_id,
                                         CallHead head, std::map<std::string, std::string> values);
 

@@ -156,8 +156,10 @@ class UndoneCommitTest : public CellCopyTest {
   }
 };
 
-TEST_F(UndoneCommitTest, StartLeavesNoRecording) {
-  EXPECT_THAT(UndoRequest("/v1/recordings", R"({"call_id": "call"})"), IsEmpty());
+TEST_F(UndoneCommitTest, StartKeepsItsRecording) {
+  const boost::json::array recordings = UndoRequest("/v1/recordings", R"({"call_id": "call"})");
+  ASSERT_EQ(recordings.size(), 1);
+  EXPECT_EQ(recordings[0].at("stop_reason"), "cell_lost");
   EXPECT_THAT(ListEventTypes("recording."), IsEmpty());
   const auto has_no_takeover = [&] {
     return cluster_.GetMetadataService(partner_).ReadRange({"/ronde/calls/takeovers/", true}).empty();
