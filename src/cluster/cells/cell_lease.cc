@@ -6,6 +6,7 @@
 #include "cluster/cells/lease_voter.h"
 #include "cluster/cells/monitor_probe.h"
 #include "cluster/cells/table_update.h"
+#include "cluster/cells/term_release_request.h"
 
 // See base/io/task.h for why no temporary is part of a co_await expression.
 namespace ronde {
@@ -118,6 +119,14 @@ Task<bool> CellLease::RenewLease() {
   int failure_count = 0;
   while (true) {
     StoreRelease();
+    // After the verdict `released`, the partner may have failed before it has ended the term in the
+    // directory.
+    if (protection_ && protection_->HasPartner() && protection_->term <= released_term_ &&
+        membership_.HasNodeLease() && membership_.IsResponsibleFor(kReleasedTermKey) &&
+        !std::exchange(is_releasing_, true)) {
+      tasks_.AddTask(EndProtection(directory_, table_.GetSelf().id, protection_->term),
+                     [this](const Result<CellRecord>&) { is_releasing_ = false; });
+    }
     // The remains of a cell that can serve nobody must not keep its calls from moving.
     if (FindProtection() == nullptr || !membership_.HasNodeLease()) {
       failure_count = 0;
@@ -239,6 +248,20 @@ void CellLease::RequestRelease(std::string_view cause) {
       EndProtection(directory_, table_.GetSelf().id, protection_->term, std::exchange(table_entries_, {})),
       [this, own = *protection_, cause = std::string(cause)](const Result<CellRecord>& cell) {
         is_releasing_ = false;
+        // Recent grants show that the partner's etcd works, and that this node receives its monitors'
+        // answers.
+        if (!cell && HasTerm(own.term) && expiry_time_ > scheduler_.GetNow() + kReleaseAllowance) {
+          const SocketAddress* address = FindMonitorAddress(scheduler_.GenerateRandom());
+          if (address == nullptr) return;
+          is_releasing_ = true;
+          const TermReleaseRequest request{table_.GetSelf().id, own.term, own.partner_generation};
+          messenger_.Call(*address, request, kRenewalTimeout,
+                          guard_.Bind([this, request](const Status& status) {
+                            is_releasing_ = false;
+                            if (status) released_term_ = std::max(released_term_, request.term);
+                            UpdateLimit();
+                          }));
+        }
         // The node need not wait for the table's copy, since the cell's etcd may be down too.
         if (!cell || cell->protection.IsLost() || cell->protection.loss_count != own.loss_count ||
             !cell->protection.IsLaterThan(own) || released_term_ >= own.term)

@@ -1,7 +1,10 @@
 #include "cluster/cells/lease_grantor.h"
 
+#include "base/io/await_transaction.h"
 #include "cluster/cells/directory_keys.h"
+#include "cluster/membership/membership_keys.h"
 
+// See base/io/task.h for why no temporary is part of a co_await expression.
 namespace ronde {
 
 LeaseGrantor::LeaseGrantor(Scheduler& scheduler, Messenger& messenger, MetadataStore& cell_store)
@@ -11,7 +14,32 @@ LeaseGrantor::LeaseGrantor(Scheduler& scheduler, Messenger& messenger, MetadataS
       handler_(messenger.RegisterRequestHandler<CellLeaseRenewal>(
           [this](const MessageSender&, const CellLeaseRenewal& renewal, const auto& responder) {
             HandleRenewal(renewal, responder);
-          })) {}
+          })),
+      release_handler_(messenger.RegisterRequestHandler<TermReleaseRequest>(
+          [this](const MessageSender&, const TermReleaseRequest& request, const auto& responder) {
+            tasks_.AddTask(ReleaseTerm(request), responder);
+          })),
+      tasks_(scheduler) {}
+
+Task<Status> LeaseGrantor::ReleaseTerm(TermReleaseRequest request) {
+  const std::string generation_key(kClusterGenerationKey);
+  const Result<MetadataResponse> read = co_await ReadKey(cell_store_, generation_key);
+  if (!read) co_return read.GetError();
+  const std::vector<MetadataEntry>& entries = read->reads.at(0);
+  const Result<uint32_t> generation = entries.empty() ? uint32_t{0} : ParseGeneration(entries[0].value);
+  if (!generation) co_return generation.GetError();
+  if (*generation != request.partner_generation)
+    co_return Error{ErrorCode::kUnavailable, "the partner's etcd was restored during the term"};
+  const std::string verdict_key = GetVerdictKey(request.cell, request.term);
+  const MetadataTransaction write{.conditions = {{verdict_key, 0}, {generation_key, GetKeyRevision(entries)}},
+                                  .writes = {{verdict_key, std::string(kReleasedVerdict)}},
+                                  .reads = {{verdict_key}}};
+  const Result<MetadataResponse> response = co_await AwaitTransaction(cell_store_, write);
+  if (!response) co_return response.GetError();
+  const std::vector<MetadataEntry>& verdict = response->reads.at(0);
+  if (response->conditions_held || (!verdict.empty() && verdict[0].value == kReleasedVerdict)) co_return kOk;
+  co_return Error{ErrorCode::kUnavailable, "the partner has fenced the cell, or its etcd was restored"};
+}
 
 void LeaseGrantor::HandleRenewal(const CellLeaseRenewal& renewal, Responder responder) {
   // Bounds the writes while etcd does not answer.

@@ -5,6 +5,7 @@
 #include "base/io/metadata_store.h"
 #include "cluster/cells/cell_lease_protocol.h"
 #include "cluster/cells/lease_voter.h"
+#include "cluster/cells/term_release_request.h"
 
 namespace ronde {
 
@@ -26,6 +27,7 @@ class LeaseGrantor {
   Lease& GetLease(const CellLeaseRenewal& renewal) { return leases_[{renewal.cell, renewal.is_short}]; }
   void HandleRenewal(const CellLeaseRenewal& renewal, Responder responder);
   void WriteLeaseKey(const CellLeaseRenewal& renewal, Responder responder);
+  Task<Status> ReleaseTerm(TermReleaseRequest request);
 
   Scheduler& scheduler_;
   MetadataStore& cell_store_;
@@ -33,6 +35,8 @@ class LeaseGrantor {
   std::map<std::pair<CellId, bool>, Lease> leases_;
   LeaseVoter voter_;
   Registration handler_;
+  Registration release_handler_;
+  TaskSet tasks_;
   CallbackGuard guard_;
 };
 

@@ -51,6 +51,24 @@ TEST_F(LeaseVoteTest, CellOutlastsItsPartnersEtcdAndTheDirectory) {
   EXPECT_FALSE(IsHomeFenced());
 }
 
+TEST_F(LeaseVoteTest, CellAdmitsJoinsWithoutItsPartnersNodesAndTheDirectory) {
+  JoinCall("alice", 5 * home_);
+  for (const int node_index : cluster_.GetLayout().GetCell(partner_).node_indexes)
+    cluster_.KillNode(node_index);
+  cluster_.SetDirectoryKilled(true);
+  JoinUntilAdmitted("bob", 5 * home_);
+  cluster_.KillCell(partner_);
+  EXPECT_TRUE(KeepsLease(5 * home_ + 1, 5s));
+}
+
+TEST_F(LeaseVoteTest, ReleasedCellEndsItsTermWhenTheDirectoryReturns) {
+  cluster_.SetDirectoryKilled(true);
+  world_.RunFor(8s);
+  cluster_.KillCell(partner_);
+  cluster_.SetDirectoryKilled(false);
+  EXPECT_TRUE(world_.RunUntil([&] { return GetProtection(home_) == ProtectionState::kNone; }, 10s));
+}
+
 TEST_F(LeaseVoteTest, ThreeMonitorsSuffice) {
   cluster_.SetDirectoryKilled(true);
   cluster_.GetMetadataService(partner_).SetAvailable(false);
