@@ -123,7 +123,8 @@ void SpeechBuffers::HandleRead(const ReadSpeechRequest& request,
   const Timestamp now = buffer.read_time = scheduler_.GetNow();
   const SpeechCursor& cursor = request.cursor;
   const WallTime home_time = scheduler_.GetWallTime() + request.clock_offset;
-  buffer.waiting_reads.push_back({cursor.edge_time.value_or(now + (cursor.time - home_time)), now,
+  // A first cursor includes a packet that arrived exactly at its time.
+  buffer.waiting_reads.push_back({cursor.edge_time.value_or(now + (cursor.time - home_time) - 1us), now,
                                   request.clock_offset, std::move(responder)});
   AnswerReads(buffer);
 }

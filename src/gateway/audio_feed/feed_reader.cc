@@ -40,7 +40,9 @@ FeedReader::FeedReader(const FeedContext& context, CallId call_id, FeedStart sta
       read_timer_(context.scheduler, [this] { ReadEdges(); }) {
   if (!position_) return;
   SendStarted();
-  read_timer_.StartAfter({});
+  // A position from the future shows that the home's clock is ahead. The first status measures by how much.
+  const bool needs_status = context.remote_cells != nullptr && position_->listing_time > GetFeedTime();
+  read_timer_.StartAfter(needs_status ? kMaxStatusAge : 0us);
 }
 
 Status FeedReader::CheckProgress() const {
@@ -98,6 +100,10 @@ void FeedReader::HandleStatus(const AudioFeedStatus& status) {
   read_timer_.StartNoLaterThan(context_.scheduler.GetNow());
 }
 
+WallTime FeedReader::GetFeedTime() const {
+  return context_.scheduler.GetWallTime() + renewer_.GetHomeClockLead();
+}
+
 bool FeedReader::IsListed(NodeIdentity node) const {
   return !status_ || (status_->feed && status_->feed->departure_times.contains(node));
 }
@@ -133,7 +139,7 @@ bool FeedReader::UpdateEdge(NodeIdentity node, std::optional<SpeechCursor>& curs
   const Timestamp now = context_.scheduler.GetNow();
   if (edge.first_failure_time && now - *edge.first_failure_time > kAudioFeedRetention) {
     edge.first_failure_time = now;
-    SendGap({FeedGapReason::kNodeUnreachable, cursor->time, context_.scheduler.GetWallTime()}, node.id);
+    SendGap({FeedGapReason::kNodeUnreachable, cursor->time, GetFeedTime()}, node.id);
     if (!IsListed(node)) return false;
   }
   if (now < edge.next_read_time) {
@@ -155,7 +161,7 @@ void FeedReader::CloseFailedEdge(NodeIdentity node, std::optional<SpeechCursor>&
       IsListed(node) ? status_->feed->departure_times.at(node) : std::nullopt;
   // It has drained, or has failed without participants.
   if (last.is_idle && departure_time && *departure_time < last.time) return;
-  const WallTime now = context_.scheduler.GetWallTime();
+  const WallTime now = GetFeedTime();
   // Its participants send nothing until they have resumed.
   const WallTime end_time = std::max(last.time, departure_time.value_or(now)) + kFailoverDeadline;
   SendGap({FeedGapReason::kNodeFailed, last.time, end_time}, node.id);
@@ -163,9 +169,11 @@ void FeedReader::CloseFailedEdge(NodeIdentity node, std::optional<SpeechCursor>&
 
 // The request was sent before it arrived, and answered before now. The upper bound errs towards more speech.
 bool FeedReader::UpdateClockOffset(NodeIdentity node, const SpeechPage& page) {
-  if (!page.edge_times || !context_.membership.IsRemote(node.id)) return true;
   Edge& edge = edges_.at(node);
-  const WallTime now = context_.scheduler.GetWallTime();
+  const bool has_feed_clock = !context_.membership.IsRemote(node.id) && renewer_.GetHomeClockLead() == 0us;
+  if (has_feed_clock) return std::exchange(edge.clock_offset, 0us) == 0us;
+  if (!page.edge_times) return true;
+  const WallTime now = GetFeedTime();
   const TimeDelta min_offset =
       now - (context_.scheduler.GetNow() - edge.request_time) - page.edge_times->first;
   const TimeDelta max_offset = now - page.edge_times->second;

@@ -44,6 +44,8 @@ class FeedReader {
   void HandlePage(NodeIdentity node, Result<SpeechPage> page);
   void SendPage(NodeIdentity node, const SpeechPage& page, std::string_view frames);
   void SendGap(const FeedGap& gap, std::optional<NodeId> edge_node);
+  // Returns this node's wall time, or the estimated time of a home whose clock is ahead.
+  WallTime GetFeedTime() const;
   bool IsListed(NodeIdentity node) const;
   bool IsBackedUp() const;
   std::string FormatPosition() const;

@@ -43,16 +43,29 @@ void FeedRenewer::ResolveHome() {
 
 void FeedRenewer::SendRenewal() {
   const AudioFeedRequest request{call_id_, /*is_renewal=*/true};
-  const auto callback = guard_.Bind(std::bind_front(&FeedRenewer::HandleResponse, this));
   RemoteCells* const cells = context_.remote_cells;
   if (cells == nullptr) {
     return context_.messenger.Call(SelectController(context_.membership, call_id_).id, request,
-                                   kRequestTimeout, callback);
+                                   kRequestTimeout,
+                                   guard_.Bind(std::bind_front(&FeedRenewer::HandleResponse, this)));
   }
   ResolveHome();
   if (!home_) return HandleResponse(AudioFeedStatus{context_.scheduler.GetWallTime()});
   const CellId cell_id = cells->GetTable().FindSuccessor(home_->cell);
-  cells->CallCell(cell_id, call_id_, request, kRequestTimeout + 2 * cells->GetRoundTrip(cell_id), callback);
+  cells->CallCell(
+      cell_id, call_id_, request, kRequestTimeout + 2 * cells->GetRoundTrip(cell_id),
+      guard_.Bind([this, is_remote = cell_id != cells->GetTable().GetSelf().id,
+                   request_time = context_.scheduler.GetNow()](const Result<AudioFeedStatus>& status) {
+        if (!is_remote) home_clock_lead_ = 0us;
+        if (status && is_remote) UpdateHomeClockLead(request_time, status->time);
+        HandleResponse(status);
+      }));
+}
+
+void FeedRenewer::UpdateHomeClockLead(Timestamp request_time, WallTime home_time) {
+  const TimeDelta min_lead = home_time - context_.scheduler.GetWallTime();
+  const TimeDelta max_lead = min_lead + (context_.scheduler.GetNow() - request_time);
+  if (home_clock_lead_ < min_lead || home_clock_lead_ > max_lead) home_clock_lead_ = std::max(max_lead, 0us);
 }
 
 void FeedRenewer::HandleResponse(const Result<AudioFeedStatus>& status) {

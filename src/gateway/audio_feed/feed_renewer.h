@@ -18,10 +18,13 @@ class FeedRenewer {
   // Of the last status, or of the construction.
   Timestamp GetSuccessTime() const { return success_time_; }
   const std::string& GetLastFailure() const { return last_failure_; }
+  // How far the clock of a home in another cell is ahead of this node's, or else zero. It errs upwards.
+  TimeDelta GetHomeClockLead() const { return home_clock_lead_; }
 
  private:
   void ResolveHome();
   void SendRenewal();
+  void UpdateHomeClockLead(Timestamp request_time, WallTime home_time);
   void HandleResponse(const Result<AudioFeedStatus>& status);
 
   const FeedContext& context_;
@@ -32,6 +35,7 @@ class FeedRenewer {
   Timestamp home_confirmation_time_ = Timestamp::min();
   bool is_resolving_ = false;
   Timestamp success_time_;
+  TimeDelta home_clock_lead_{};
   std::string last_failure_ = "no answer";
   Timer timer_;
   CallbackGuard guard_;

@@ -783,7 +783,11 @@ TEST_F(CellAudioFeedTest, ReadsAndCaptionsACallOfTwoOtherRegions) {
   }
 }
 
-TEST_F(CellAudioFeedTest, StartsAtTheHomesTimeInCellsWithOtherClocks) {
+// The parameter is the index of the reader's node.
+class SkewedCellAudioFeedTest : public CellAudioFeedTest, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(ReaderNodes, SkewedCellAudioFeedTest, testing::Values(1, 10));
+
+TEST_P(SkewedCellAudioFeedTest, StartsAtTheHomesTimeInCellsWithOtherClocks) {
   checks_capture_times_ = false;
   const DeploymentLayout& layout = cluster_.GetLayout();
   for (const auto& [node_index, offset] : {std::pair(kUsNode, -8s), {kAsiaNode, 8s}}) {
@@ -800,7 +804,7 @@ TEST_F(CellAudioFeedTest, StartsAtTheHomesTimeInCellsWithOtherClocks) {
   AddSpeaker("carol", kAsiaNode);
   FeedClient& reader = AddReader();
   SendSpeech(1s);
-  reader.Connect(1);
+  reader.Connect(GetParam());
   SendSpeech(4s);
   ExpectCompleteAudio(reader);
   for (const json::value& frame : reader.frames) {
