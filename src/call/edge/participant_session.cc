@@ -620,7 +620,13 @@ void ParticipantSession::HandleAllowedFrame(const Source& source, const Received
     RepairBuffer::Packet packet{received.frame,           !received.lacks_audio_level,
                                 received.sequence_number, received.lost_packet_count,
                                 received.fills_gap,       received.repair_time};
-    source.repair_buffer ? source.repair_buffer->AddPacket(std::move(packet)) : PublishAudio(source, packet);
+    if (!source.repair_buffer) return PublishAudio(source, packet);
+    // The listeners have got the concealment, which the recording can still replace.
+    if (source.repair_buffer->AddPacket(std::move(packet)) &&
+        source.audio_ingress->PrepareLatePacket(*received.frame, !received.lacks_audio_level)) {
+      received.frame->repair_delay = received.repair_time;
+      call_.GetAudio().RecordUnadmittedPacket(participant_, received.frame, {});
+    }
   } else if (!are_sources_hidden_ && !received.fills_gap) {
     DiscardUnadmittedAudio(kMaxUnadmittedAudioAge);
     unadmitted_audio_.push_back(received);

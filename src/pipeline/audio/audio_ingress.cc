@@ -45,6 +45,7 @@ bool AudioIngress::AddPacket(const std::shared_ptr<Frame>& packet, bool has_audi
   if (packet->codec == Codec::kOpus && IsStereoPacket(packet->payload)) opus_channel_count_ = 2;
   const TimeDelta duration = GetDuration(*packet);
   const Timestamp arrival_time = scheduler_.GetNow() - packet->repair_delay;
+  const CaptureTime original_time = packet->position.capture_time;
   packet->position.capture_time = SkipClockPause(
       timestamp_scaler_.ScaleTime(packet->position.capture_time, duration, lost_packet_count, arrival_time),
       arrival_time);
@@ -58,17 +59,31 @@ bool AudioIngress::AddPacket(const std::shared_ptr<Frame>& packet, bool has_audi
   packet->position.capture_time = std::max(packet->position.capture_time, end_time_);
   end_time_ = packet->position.capture_time + duration;
   if (NeedsTranscoding(*packet, duration)) {
+    loss_time_offset_.reset();
     EncodeSamples(*packet, DecodePacket(*packet, GetSampleRate(packet->codec)));
   } else {
+    if (lost_packet_count > 0) loss_time_offset_ = packet->position.capture_time - original_time;
     PassPacket(packet, has_audio_level);
   }
   return true;
+}
+
+bool AudioIngress::PrepareLatePacket(Frame& packet, bool has_audio_level) const {
+  if (!loss_time_offset_ || NeedsTranscoding(packet, GetDuration(packet))) return false;
+  packet.position.capture_time += *loss_time_offset_;
+  if (!has_audio_level) {
+    packet.audio_level =
+        ComputeAudioLevel(CreateAudioDecoder(Codec::kOpus, kLevelSampleRate)->DecodePacket(packet.payload));
+  }
+  const TimeDelta age = end_time_ - packet.position.capture_time;
+  return age > kAudioPacketDuration && age < kMaxBurstDuration;
 }
 
 void AudioIngress::SetMuted(bool is_muted) {
   if (is_muted) {
     if (!mute_time_) mute_time_ = scheduler_.GetNow();
     unmute_time_.reset();
+    loss_time_offset_.reset();
   } else if (mute_time_ && !unmute_time_) {
     unmute_time_ = scheduler_.GetNow();
   }

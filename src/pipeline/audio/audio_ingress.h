@@ -24,6 +24,9 @@ class AudioIngress {
   // `lost_packet_count` packets before it are replaced: see `CreateLossPacket`. Returns false if the packet
   // was dropped for its rate.
   bool AddPacket(const std::shared_ptr<Frame>& packet, bool has_audio_level, int lost_packet_count = 0);
+  // Gives a lost packet that has arrived after its successor the time and the level with which a recording
+  // can use it. Returns false if it is malformed, or the microphone is transcoded or has been muted since.
+  bool PrepareLatePacket(Frame& packet, bool has_audio_level) const;
   // Chromium's RTP clock stands still during a mute, so the next packet may be moved to
   // the time of its arrival, and the later ones with it.
   void SetMuted(bool is_muted);
@@ -70,6 +73,8 @@ class AudioIngress {
   Timestamp report_deadline_ = Timestamp::min();
   // The least recent one, which includes the offset of the sender's clock.
   std::optional<TimeDelta> transit_time_;
+  // What was added to the capture time of the packet after the latest loss, if that was not transcoded.
+  std::optional<TimeDelta> loss_time_offset_;
   // Of the latest admitted packet.
   CaptureTime end_time_;
   uint8_t last_audio_level_ = kSilentAudioLevel;

@@ -31,7 +31,7 @@ RepairBuffer::RepairBuffer(Scheduler& scheduler, bool has_redundancy, PacketCall
       on_packet_(std::move(on_packet)),
       timer_(scheduler, [this] { ReleaseDuePackets(); }) {}
 
-void RepairBuffer::AddPacket(Packet packet) {
+bool RepairBuffer::AddPacket(Packet packet) {
   const Timestamp now = scheduler_.GetNow();
   const bool is_repair = packet.repair_time > 0us;
   if (is_repair) RecordRepair(packet.repair_time, now);
@@ -39,9 +39,10 @@ void RepairBuffer::AddPacket(Packet packet) {
     const auto entry = std::ranges::find_if(entries_, [&](const Entry& candidate) {
       return !candidate.packet.frame && candidate.packet.sequence_number == packet.sequence_number;
     });
-    if (entry == entries_.end()) return;
+    if (entry == entries_.end()) return std::erase(lost_numbers_, packet.sequence_number) > 0;
     entry->packet = std::move(packet);
-    return ReleaseDuePackets();
+    ReleaseDuePackets();
+    return false;
   }
   const Timestamp arrival_time = now - packet.repair_time;
   const uint16_t previous_number = packet.sequence_number - packet.lost_packet_count - 1;
@@ -55,6 +56,7 @@ void RepairBuffer::AddPacket(Packet packet) {
   }
   entries_.push_back({arrival_time, std::move(packet)});
   ReleaseDuePackets();
+  return false;
 }
 
 void RepairBuffer::Flush() {
@@ -99,8 +101,12 @@ void RepairBuffer::ReleaseDuePackets() {
 
 void RepairBuffer::ReleaseFirstPacket(Timestamp now) {
   int lost_count = 0;
-  while (!entries_[lost_count].packet.frame) ++lost_count;
+  for (; !entries_[lost_count].packet.frame; ++lost_count)
+    lost_numbers_.push_back(entries_[lost_count].packet.sequence_number);
   Entry entry = std::move(entries_[lost_count]);
+  std::erase_if(lost_numbers_, [&](uint16_t number) {
+    return static_cast<uint16_t>(entry.packet.sequence_number - number) > kMaxEntryCount;
+  });
   entries_.erase(entries_.begin(), entries_.begin() + lost_count + 1);
   entry.packet.lost_packet_count += lost_count;
   entry.packet.frame->repair_delay = now - entry.arrival_time;

@@ -32,8 +32,9 @@ class RepairBuffer {
   RepairBuffer(Scheduler& scheduler, bool has_redundancy, PacketCallback on_packet);
 
   // A gap is filled only if the packets on both of its sides were added, so a repair cannot bring back what
-  // the caller has withheld.
-  void AddPacket(Packet packet);
+  // the caller has withheld. Returns true if `packet` belongs in such a gap that has already been passed on
+  // as lost. The callback does not get it.
+  bool AddPacket(Packet packet);
   // Passes on all packets now.
   void Flush();
 
@@ -59,6 +60,7 @@ class RepairBuffer {
   const PacketCallback on_packet_;
   std::vector<Entry> entries_;  // The last one has a frame.
   std::optional<uint16_t> last_sequence_number_;
+  std::vector<uint16_t> lost_numbers_;     // Of the latest entries that were released without a frame.
   std::array<Timestamp, 3> loss_times_{};  // The latest, oldest first.
   Timestamp loss_expiry_time_;
   std::vector<Repair> repairs_;  // Oldest first.

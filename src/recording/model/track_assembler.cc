@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "media/model/recording_sink.h"
+#include "pipeline/audio/audio_codec.h"
 
 namespace ronde {
 namespace {
@@ -36,6 +37,8 @@ constexpr TimeDelta kMaxClockObservation = 20s;
 constexpr TimeDelta kMinSteadyDuration = 2s;
 // Between two surplus packets of a fast clock, which has at most one in four.
 constexpr TimeDelta kMinSurplusInterval = 3 * kAudioPacketDuration;
+// A loss packet waits this long for the lost one: kMaxAudioRepairTime, plus the batching of a remote edge.
+constexpr TimeDelta kRepairTimeout = 500ms;
 constexpr TimeDelta kInconclusiveStallTimeout = 2s;
 // The transit time follows a sender's clock that is off by up to 2%.
 constexpr int kMaxDriftDivisor = 50;
@@ -71,7 +74,13 @@ void TrackAssembler::AddPacket(const std::string& identity, const FramePointer& 
                                CaptureTime now) {
   Speaker& speaker = speakers_[{packet->participant_id, packet->position.generation}];
   if (speaker.identity.empty()) speaker.identity = identity;
-  if (speaker.arrivals.size() == kMaxArrivalCount) {
+  if (IsLossPacket(packet->payload)) {
+    speaker.loss_time = packet->position.capture_time;
+  } else if (speaker.loss_time && packet->position.capture_time > *speaker.loss_time - 2 * kRepairTimeout &&
+             packet->position.capture_time < *speaker.loss_time + kAudioPacketDuration / 2) {
+    return InsertLatePacket(speaker, *packet, now);
+  }
+  if (speaker.arrivals.size() >= kMaxArrivalCount) {
     MarkDroppedPacket(*speaker.arrivals.front().packet, speaker.arrivals.front().time);
     RemoveFirstArrival(speaker);
   }
@@ -85,6 +94,31 @@ void TrackAssembler::AddPacket(const std::string& identity, const FramePointer& 
   speaker.arrivals.push_back({packet, now - packet->repair_delay, is_selected || is_speech});
   waiting_size_ += speaker.arrivals.back().GetSize();
   speaker.last_arrival_time = now;
+}
+
+void TrackAssembler::InsertLatePacket(Speaker& speaker, const Frame& packet, CaptureTime now) {
+  const CaptureTime capture_time = packet.position.capture_time;
+  const CaptureTime min_time = capture_time - kAudioPacketDuration / 2;
+  const bool is_speech = IsSpeechLevel(packet.audio_level);
+  auto next = std::ranges::find_if(speaker.arrivals, [min_time](const Arrival& arrival) {
+    return arrival.packet->position.capture_time > min_time;
+  });
+  if (next == speaker.arrivals.end() || (speaker.time && speaker.capture_time > min_time)) {
+    if (is_speech) MarkDroppedPacket(packet, now);
+    return;
+  }
+  const TimeDelta distance = next->packet->position.capture_time - capture_time;
+  const auto copy = std::make_shared<Frame>(packet);
+  copy->sync_delay = next->packet->sync_delay;
+  const Arrival arrival{copy, next->time - distance, next->should_save || is_speech};
+  if (distance < kAudioPacketDuration / 2 && IsLossPacket(next->packet->payload)) {
+    if (IsSpeechLevel(next->packet->audio_level)) --speech_packet_count_;
+    waiting_size_ -= next->GetSize();
+    next = speaker.arrivals.erase(next);
+  }
+  if (is_speech) ++speech_packet_count_;
+  waiting_size_ += arrival.GetSize();
+  speaker.arrivals.insert(next, arrival);
 }
 
 void TrackAssembler::MarkDroppedPacket(const Frame& packet, CaptureTime arrival_time) {
@@ -161,6 +195,8 @@ size_t TrackAssembler::PlaceArrivals(Speaker& speaker, CaptureTime min_time, Cap
   }
   for (size_t index = 0; index < speaker.arrivals.size(); ++index) {
     const Arrival& arrival = speaker.arrivals[index];
+    if (!is_last && now < arrival.time + kRepairTimeout && IsLossPacket(arrival.packet->payload))
+      return index;
     if (arrival.GetSize() > free_size ||
         !UpdateTransitTime(speaker, arrival, *least_delayed[index], now, is_last))
       return index;

@@ -14,7 +14,8 @@ namespace ronde {
 // timeline.
 class TrackAssembler {
  public:
-  // Takes every packet of a speaker in order. One that is not `is_selected` is saved only as part of speech.
+  // Takes every packet of a speaker in order, except that a lost one may follow its loss packet. One that is
+  // not `is_selected` is saved only as part of speech.
   void AddPacket(const std::string& identity, const FramePointer& packet, bool is_selected, CaptureTime now);
   // The next segment reports the loss, and starts no later than `packet` would have played.
   void MarkDroppedPacket(const Frame& packet, CaptureTime arrival_time);
@@ -46,6 +47,7 @@ class TrackAssembler {
     std::string identity;
     std::deque<Arrival> arrivals;  // Not placed yet.
     CaptureTime last_arrival_time;
+    std::optional<CaptureTime> loss_time;               // The capture time of the latest loss packet.
     CaptureTime last_speech_time = CaptureTime::min();  // A capture time.
     // Of a packet that is on time.
     std::optional<TimeDelta> transit_time;
@@ -76,6 +78,8 @@ class TrackAssembler {
   // Returns how many of the first arrivals it has placed. They remain in `speaker`, and use up `free_size`.
   static size_t PlaceArrivals(Speaker& speaker, CaptureTime min_time, CaptureTime now, bool is_last,
                               size_t& free_size, SpeechTracks& tracks);
+  // Inserts a packet that had been lost among the arrivals, and removes its loss packet.
+  void InsertLatePacket(Speaker& speaker, const Frame& packet, CaptureTime now);
   void RemoveFirstArrival(Speaker& speaker);
 
   // By participant and generation, each of which has its own capture timeline.

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "pipeline/audio/audio_codec.h"
+
 namespace ronde {
 namespace {
 
@@ -274,6 +276,42 @@ TEST_F(TrackAssemblerTest, LimitsTheSizeOfASegmentAndMarksWhatTheLastOneOmits) {
     EXPECT_LE(segment.data.size(), 4 << 20);
     EXPECT_EQ(segment.info.start_time, kOrigin);
     EXPECT_EQ(segment.info.follows_dropped_frames, is_last);
+  }
+}
+
+// Packets 50 to 52 are lost. Only the last has a loss packet, as after a long loss.
+TEST_F(TrackAssemblerTest, SavesLatePacketsAtTheirTimeOrMarksThem) {
+  for (const int delay_count : {1, 12, 40}) {
+    TrackAssembler assembler;
+    std::vector<SpeechPacket> packets;
+    bool is_marked = false;
+    const auto add_packet = [&](int index, int now_index, bool is_lost) {
+      const Bytes payload{0xf8, static_cast<uint8_t>(index)};
+      const Frame packet{.position = {1, CaptureTime(index * 20ms)},
+                         .audio_level = 20,
+                         .payload = is_lost ? CreateLossPacket(payload, /*is_adjacent=*/false) : payload};
+      assembler.AddPacket("a", std::make_shared<Frame>(packet), /*is_selected=*/true,
+                          kOrigin + now_index * 20ms);
+    };
+    for (int index = 0; index < 100; ++index) {
+      if (index == 53) add_packet(52, index, /*is_lost=*/true);
+      if (index < 50 || index > 52) add_packet(index, index, /*is_lost=*/false);
+      if (index == 52 + delay_count) {
+        for (const int late_index : {51, 52, 50}) add_packet(late_index, index, /*is_lost=*/false);
+      }
+      std::vector<std::string> identities;
+      const Segment segment = assembler.CutSegment(kOrigin, kOrigin + index * 20ms, index == 99, identities);
+      is_marked |= segment.info.follows_dropped_frames;
+      SpeechTracks tracks = *DecodeTrackSegment(segment.data);
+      std::ranges::move(tracks["a"], std::back_inserter(packets));
+    }
+    ASSERT_EQ(is_marked, delay_count == 40);
+    if (is_marked) continue;
+    ASSERT_EQ(packets.size(), 100);
+    for (uint8_t index = 0; index < 100; ++index) {
+      EXPECT_EQ(packets[index].payload, Bytes({0xf8, index}));
+      EXPECT_EQ(packets[index].time, kOrigin + index * 20ms);
+    }
   }
 }
 

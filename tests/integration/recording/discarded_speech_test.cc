@@ -168,6 +168,23 @@ TEST_F(DiscardedSpeechTest, OmitsWhatAStallDeliversFromTheTimeOfAHostMute) {
   EXPECT_NE(track.find("\xf8unmuted"), std::string::npos);
 }
 
+// One loss does not start the delay of `RepairBuffer`, so the edge conceals it before the retransmission.
+TEST_F(DiscardedSpeechTest, SavesARetransmissionThatFollowsItsConcealment) {
+  StartSpeaker(0);
+  StartRecording();
+  world_.RunFor(2s);
+  int packet_count = 0;
+  world_.GetNetwork().SetDatagramFilter(
+      [&](const SocketAddress& source, const SocketAddress&, ByteView datagram) {
+        return world_.FindHost(source) != &client_host_ || ClassifyDatagram(datagram) != DatagramKind::kRtp ||
+               ++packet_count % 51 != 1;
+      });
+  world_.RunFor(2500ms);
+  world_.GetNetwork().SetDatagramFilter({});
+  EXPECT_EQ(cluster_.GetNodeCounters(0).GetValues().at("audio_concealed_packets"), 3);
+  EXPECT_THAT(StopAndExpectCoverage(), IsEmpty());
+}
+
 // The first three packets that reach a node in a stall are lost, as when its socket drops them.
 class LongInputQueueTest : public DiscardedSpeechTest {
  protected:
