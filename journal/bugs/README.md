@@ -63,6 +63,7 @@
 - [FIELD-3: a stream never tried its destination's second address](calls/field_3_stream_tries_one_address.md)
 - [GATE-7: a stream with a low bitrate stayed `live` long after its destination was gone](calls/gate_7_stalled_stream.md)
 - [SPEC-18, OPEN-65: deviations from RTMP](calls/spec_18_rtmp_deviations.md)
+- [MEDIA-4: a network outage of 8 s stopped a stream to nginx for over 75 s](calls/media_4_outage_locks_stream_out.md)
 
 ## Cells
 
@@ -114,6 +115,10 @@
 - [ZONE-5: while a cluster became the first cell, its restarted nodes refused most calls](cells/zone_5_conversion_refuses_calls.md)
 - [ZONE-6: a new cell without nodes blocked its region, and could not be removed](cells/zone_6_cell_without_nodes.md)
 - [ZONE-7, ZONE-8: two waits after a retirement and a restore](cells/zone_7_8_retired_and_restored_cell.md)
+- [PARTNER-3: a cell refused all joins without its partner's nodes and the directory](cells/partner_3_joins_without_partner_nodes.md)
+- [PARTNER-4: a returning cell deleted a recording with saved segments](cells/partner_4_return_deletes_recording.md)
+- [PARTNER-6: a released cell stayed listed as `protected`](cells/partner_6_released_cell_stays_protected.md)
+- [SKEW-4: after a takeover, a recording's speech played before its picture](cells/skew_4_composite_ahead_after_takeover.md)
 
 ## Clients
 
@@ -398,6 +403,7 @@
 - [OPEN-18: after a restore, a removal was confirmed while cut-off nodes served the participant](privacy/open_18_removal_after_restore.md)
 - [OPEN-21: the PINs, SIP credentials and playback links of a removed key stayed valid](privacy/open_21_removed_key.md)
 - [PROMISE-1: a stall across an unmute released what was said during the mute](privacy/promise_1_muted_speech_released.md)
+- [MEDIA-1: RTP that follows a client's own mute is heard and saved if its node pauses (open)](privacy/media_1_speech_after_own_mute.md)
 
 ## Recordings
 
@@ -487,6 +493,12 @@
 - [SKEW-3: a recording that directly followed another one lacked its first speech](recordings/skew_3_start_after_stop_loses_speech.md)
 - [SPEC-5, FIELD-13 and SPEC-11 to 14: uploads broke the rules of some S3 stores](recordings/spec_5_rules_of_object_stores.md)
 - [SPEC-9: a live playlist changed its target duration](recordings/spec_9_target_duration.md)
+- [MEDIA-2: a draining uplink queue was taken for a fast clock](recordings/media_2_draining_queue.md)
+- [PARTNER-1: a feed that was read in a cell with a slower clock lacked its first seconds](recordings/partner_1_feed_reader_clock_skew.md)
+- [PARTNER-2: speech after an unmute has no gap while the speaker's region is cut off (open)](recordings/partner_2_unmute_during_cut.md)
+- [PARTNER-5: a takeover by a partner with a slower clock shifts the recorded video (open)](recordings/partner_5_takeover_shifts_video.md)
+- [REPAIR-1: a retransmission that followed its concealment was neither saved nor marked](recordings/repair_1_late_retransmission.md)
+- [STOP-1: a recording went from `stopped` back to `stopping`](recordings/stop_1_stopping_after_stopped.md)
 
 ## Regressions
 
@@ -624,6 +636,7 @@
 - [LOAD-4: HLS viewers put gaps in another call's recording](timing/load_4_playback_stalls_composites.md)
 - [OPEN-55: a preempted rendition stopped without a notice](timing/open_55_preemption_without_notice.md)
 - [Steps of RTP timestamps shifted audio feeds, and froze tiles](timing/rtp_timestamp_steps.md)
+- [MEDIA-3: the end of an uplink's delay shifted an audio feed's times](timing/media_3_delay_taken_for_clock_step.md)
 
 ## Webhooks
 
