@@ -4,4 +4,6 @@ Found by a model tester. The unmute got 200 during the cut, and the feed lacked 
 
 **Probable cause.** The edge discards the packets by its last known mute, before it would mark them as dropped.
 
-**Possible fix.** Without a lease, the edge marks the packets that only a moderator's mute discards. There is no test yet.
+**Possible fix.** Without a lease, the edge marks the packets that only a moderator's mute discards.
+
+**Expected failure.** `CellAudioFeedTest.KnownIssueAGapCoversSpeechAfterAnUnmuteDuringAPartition`

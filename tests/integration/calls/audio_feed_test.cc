@@ -7,6 +7,7 @@
 #include "base/auth/base64.h"
 #include "pipeline/audio/audio_codec.h"
 #include "server/node/node_incarnation.h"
+#include "testing/known_issue.h"
 #include "tests/integration/calls/host_controls_test_support.h"
 #include "tests/integration/cells/cell_test_support.h"
 
@@ -811,6 +812,35 @@ TEST_P(SkewedCellAudioFeedTest, StartsAtTheHomesTimeInCellsWithOtherClocks) {
     const size_t index = std::stoul(DecodeBase64(GetString(frame, "data"))->substr(1));
     ASSERT_GE(sent_packets_.at(index).time, *reader.start_time - 200ms);
   }
+}
+
+TEST_F(CellAudioFeedTest, KnownIssueAGapCoversSpeechAfterAnUnmuteDuringAPartition) {
+  CreateCall(0, "call");
+  AddSpeaker("bob", kUsNode);
+  const FeedClient& reader = StartReader(0);
+  SendSpeech(1s);
+  ASSERT_FALSE(reader.frames.empty());
+  RequestJson("POST", "/v1/calls/call/participants/bob/mute");
+  SendSpeech(1s);
+  const auto set_partitioned = [&](bool is_partitioned) {
+    for (int eu_index = 0; eu_index < kUsNode; ++eu_index) {
+      for (int us_index = kUsNode; us_index < kAsiaNode; ++us_index)
+        world_.GetNetwork().SetPartitioned(cluster_.GetNodeHost(eu_index), cluster_.GetNodeHost(us_index),
+                                           is_partitioned);
+    }
+  };
+  set_partitioned(true);
+  SendSpeech(4s);
+  RequestJson("POST", "/v1/calls/call/participants/bob/mute", R"({"muted": false})");
+  const WallTime unmute_time = client_host_.GetWallTime();
+  SendSpeech(4s);
+  set_partitioned(false);
+  SendSpeech(4s);
+  ASSERT_GT(sent_packets_.back().time, unmute_time + 1s);
+  ExpectKnownIssue("PARTNER-2",
+                   std::ranges::all_of(ListMissingPackets(reader), [&](const SentPacket& packet) {
+                     return packet.time < unmute_time + 500ms || reader.IsInGap(packet.time);
+                   }));
 }
 
 TEST_F(CellAudioFeedTest, WaitsForACallWithoutGivingItAHome) {
