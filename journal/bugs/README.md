@@ -496,9 +496,9 @@
 - [MEDIA-2: a draining uplink queue was taken for a fast clock](recordings/media_2_draining_queue.md)
 - [PARTNER-1: a feed that was read in a cell with a slower clock lacked its first seconds](recordings/partner_1_feed_reader_clock_skew.md)
 - [PARTNER-2: speech after an unmute has no gap while the speaker's region is cut off (open)](recordings/partner_2_unmute_during_cut.md)
-- [PARTNER-5: a takeover by a partner with a slower clock shifts the recorded video (open)](recordings/partner_5_takeover_shifts_video.md)
 - [REPAIR-1: a retransmission that followed its concealment was neither saved nor marked](recordings/repair_1_late_retransmission.md)
 - [STOP-1: a recording went from `stopped` back to `stopping`](recordings/stop_1_stopping_after_stopped.md)
+- [PARTNER-5: a takeover by a partner with a slower clock shifted the recorded video](recordings/partner_5_takeover_shifts_video.md)
 
 ## Regressions
 
