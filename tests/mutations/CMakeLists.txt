@@ -68,8 +68,8 @@ add_mutation_test(
   segment_sync recording_service_test RecordingFaultTest.KeepsSavedSegmentsWhenAllNodesLosePower
   recording/store/ledger_files.cc "disk_.SyncFile(file_name, completions.CreateCallback())"
   "completions.CreateCallback()(kOk)")
-add_mutation_test(fdatasync platform_test DirectoryDiskTest.ReportsFailureOfFdatasync
-                  platform/file_syncer.cc "fdatasync(file.GetValue()) != 0" "false")
+add_mutation_test(fdatasync platform_test DirectoryDiskTest.ReportsFailureOfFdatasync platform/file_syncer.cc
+                  "fdatasync(file.GetValue()) != 0" "false")
 add_mutation_test(
   old_disk_answer recording_service_test RecordingFaultTest.OldAndEmptyDisksDoNotEndLedgerEarly
   recording/store/segment_store.cc "FenceLedgerResponse response{false, *end_index"
@@ -114,7 +114,8 @@ add_mutation_test(
   gateway/sip/short_pin_store.cc "std::max(entry.revision, confirmation_revision) < min_revision_" "false")
 add_mutation_test(
   restored_recording_stop recording_service_test RestoreTest.StopsRecordingWhoseNodesAreAllDeclaredLost
-  recording/repair/catalog_rebuild.cc "status = co_await StopActiveRecordings(request.takeover_time);" "status = kOk;")
+  recording/repair/catalog_rebuild.cc "status = co_await StopActiveRecordings(request.takeover_time);"
+  "status = kOk;")
 add_mutation_test(
   order_filter forwarding_test StreamSwitcherTest.SkipsFramesThatConsumerReceivedElsewhere
   pipeline/forwarding/stream_switcher.cc "!last_position_ || position > AddMargin(*last_position_, margin)"
