@@ -64,6 +64,7 @@
 - [GATE-7: a stream with a low bitrate stayed `live` long after its destination was gone](calls/gate_7_stalled_stream.md)
 - [SPEC-18, OPEN-65: deviations from RTMP](calls/spec_18_rtmp_deviations.md)
 - [MEDIA-4: a network outage of 8 s stopped a stream to nginx for over 75 s](calls/media_4_outage_locks_stream_out.md)
+- [TAIL-4: after a pause of all processes, a running call answers 404 (open)](calls/tail_4_pause_hides_running_call.md)
 
 ## Cells
 
@@ -119,6 +120,9 @@
 - [PARTNER-4: a returning cell deleted a recording with saved segments](cells/partner_4_return_deletes_recording.md)
 - [PARTNER-6: a released cell stayed listed as `protected`](cells/partner_6_released_cell_stays_protected.md)
 - [SKEW-4: after a takeover, a recording's speech played before its picture](cells/skew_4_composite_ahead_after_takeover.md)
+- [FINAL-1: a takeover by a partner with a slower clock silences an audio feed (open)](cells/final_1_takeover_silences_feed.md)
+- [FINAL-2: after a fast restart of the home, moderation does not wait for remote leases (open)](cells/final_2_restart_forgets_remote_leases.md)
+- [FINAL-3: a long pause of a speaker's cell leaves no gap in the audio feed (open)](cells/final_3_paused_cell_leaves_no_feed_gap.md)
 
 ## Clients
 
@@ -499,6 +503,9 @@
 - [REPAIR-1: a retransmission that followed its concealment was neither saved nor marked](recordings/repair_1_late_retransmission.md)
 - [STOP-1: a recording went from `stopped` back to `stopping`](recordings/stop_1_stopping_after_stopped.md)
 - [PARTNER-5: a takeover by a partner with a slower clock shifted the recorded video](recordings/partner_5_takeover_shifts_video.md)
+- [TAIL-1: late repairs put speech from before the start into a recording (open)](recordings/tail_1_repair_from_before_the_start.md)
+- [TAIL-2: a host's mute inside an uplink's stall shifts all later speech (open)](recordings/tail_2_host_mute_in_a_stall.md)
+- [TAIL-3: a host's mute drops the stalled speech from before it (open)](recordings/tail_3_host_mute_drops_stalled_speech.md)
 
 ## Regressions
 
