@@ -123,6 +123,7 @@
 - [FINAL-1: a takeover by a partner with a slower clock silences an audio feed (open)](cells/final_1_takeover_silences_feed.md)
 - [FINAL-2: after a fast restart of the home, moderation does not wait for remote leases (open)](cells/final_2_restart_forgets_remote_leases.md)
 - [FINAL-3: a long pause of a speaker's cell leaves no gap in the audio feed (open)](cells/final_3_paused_cell_leaves_no_feed_gap.md)
+- [FINAL-4: speech that a lost cell delivers to a restarted home is recorded late (open)](cells/final_4_lost_cell_speech_is_late.md)
 
 ## Clients
 
